@@ -4,6 +4,7 @@ import threading
 
 import numpy as np
 import pytest
+from msgspec import structs
 from qiskit import QuantumCircuit
 from qiskit.circuit import Gate, Parameter, ParameterVector
 from qiskit.circuit.library import PauliEvolutionGate
@@ -13,7 +14,9 @@ from qiskit_aer.noise import NoiseModel, depolarizing_error, pauli_error
 from scipy.optimize import approx_fprime
 
 from bondchain.frontend.job import is_dynamic
-from bondchain.primitives import Estimator
+from bondchain.primitives import Backend, Estimator, Sampler
+from bondchain.primitives.jobs import Launcher
+from tests.results.test_mixture import weak_pair_beneath_a_bell_pair
 
 
 def slopes(estimator, circuit, operator, point):
@@ -80,3 +83,56 @@ def test_run_returns_before_it_compiles_and_keeps_the_noise_that_it_found(monkey
     finally:
         may_compile.set()
     assert [job.result()[0].data.evs.item() for job in jobs] == pytest.approx([-1, 1])
+
+
+def entangling():
+    circuit = QuantumCircuit(8)
+    for _ in range(6):
+        circuit.rx(0.9, range(8)), circuit.rzz(1.1, range(7), range(1, 8))
+    return circuit
+
+
+def ending_as(primitive, change):
+    """Its jobs are changed on their way, as `bondchain accept` changes them on a cluster."""
+    runner = primitive._launcher._runner
+    primitive._launcher._runner = lambda execution: change(runner, execution)
+    return primitive
+
+
+def test_a_climb_that_ends_with_no_bars_has_no_stds():
+    def without_bars(runner, execution):
+        return structs.replace(runner(execution), error_bars={}, error_estimates={}, ladder=())
+
+    (found,) = ending_as(Estimator(), without_bars).run([(entangling(), "IIIZIIII")], precision=0.1).result()
+    assert np.isnan(found.data.stds)
+
+
+def test_a_climb_that_was_accepted_goes_by_its_estimates_and_says_so():
+    def accepted(runner, execution):
+        return structs.replace(runner(execution), trust="estimate")
+
+    with pytest.warns(UserWarning, match="accepted at its error estimates"):
+        (found,) = ending_as(Estimator(), accepted).run([(entangling(), "IIIZIIII")], precision=0.1).result()
+    assert found.metadata["trust"] == "estimate" and found.data.stds == found.data.error_estimates
+
+
+def test_the_primitives_report_the_shots_that_were_run(monkeypatch):
+    def with_few_shots(self, point, *arguments, **to_read):
+        return whole(self, point, *arguments, **to_read | ({"shots": 40} if "shots" in to_read else {}))
+
+    circuit, whole = QuantumCircuit(1, 1), Launcher.job
+    circuit.h(0), circuit.measure(0, 0), circuit.h(0)
+    monkeypatch.setattr(Launcher, "job", with_few_shots)
+    with pytest.warns(UserWarning, match="after 40 of 100 shots") as told:
+        (means,) = Estimator(2).run([(circuit, "X")], precision=0.1).result()
+        (samples,) = Sampler(2).run([circuit], shots=100).result()
+        counts = Backend(2).run(circuit, shots=100).result()
+    assert len(told) == 3 and means.metadata["shots"] == samples.metadata["shots"] == 40
+    assert samples.data.c.num_shots == counts.results[0].shots == sum(counts.get_counts().values()) == 40
+
+
+def test_the_stds_of_means_count_truncation():
+    with pytest.warns(UserWarning, match="times its standard error"):
+        job = Estimator(2, seed=1, keep_order=True).run([(weak_pair_beneath_a_bell_pair(), "XIXI")])
+        (found,) = job.result()
+    assert 50 * found.data.standard_errors < abs(found.data.evs - np.sin(0.19)) <= found.data.stds

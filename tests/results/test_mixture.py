@@ -1,3 +1,5 @@
+import warnings
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -87,3 +89,27 @@ def test_old_shots_whose_squares_have_underflowed_count_with_the_widest_scatter(
     new = bondchain.run(circuit, 2, "p = 1e-200 Z0", shots=64, seed=1, progress=False)
     old = replace(new, counts_joint_flips=False, counts_whole_jump=False, standard_errors={"p": 0.0})
     assert 1 <= average([old, new]).errors[0] / average([new, new]).errors[0] < 1.1
+
+
+def weak_pair_beneath_a_bell_pair():
+    """A cap of 2 drops all of X1 X3, in every shot alike."""
+    circuit = QuantumCircuit(4)
+    circuit.h(0), circuit.cx(0, 1), circuit.ry(0.19, 2), circuit.cx(2, 3), circuit.swap(1, 2)
+    for angle in 0.3, -0.3:
+        circuit.barrier()
+        circuit.rzz(angle, range(3), range(1, 4))
+    return rarely_flipped(circuit, range(1))
+
+
+@pytest.mark.parametrize("cap", [2, 4])
+def test_the_error_of_a_mean_counts_what_truncation_has_done_to_every_shot(cap):
+    options = {"shots": 1000, "seed": 1, "keep_order": True, "at_barriers": True, "progress": False}
+    with warnings.catch_warnings(action="ignore"):
+        result = bondchain.run(weak_pair_beneath_a_bell_pair(), cap, "X1 X3", **options)
+    (error,), (standard_error,) = abs(result.values - np.sin(0.19)), result.standard_errors.values()
+    assert error <= result.errors[0] == result.series.errors[-1, 0]
+    if cap == 2:
+        assert error > 50 * standard_error and "times its standard error" in result.warnings[0]
+        assert len(average([result, result]).warnings) == len(result.warnings)
+    else:
+        assert result.errors[0] == pytest.approx(standard_error) and not result.warnings

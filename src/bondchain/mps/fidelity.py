@@ -29,6 +29,7 @@ MOST_SURPRISE = math.log(MOST_MAGNIFICATION)
 LOG_OF_NOTHING = -800.0  # Stands for log 0, which JSON cannot hold. Its exponential is exactly 0.
 
 _OPENING = "The pessimistic fidelity is"
+_OPENING_OF_MEANS = "Truncation can have moved"
 WIPED_OUT_WARNING = (
     "Truncation has wiped out the state: neighbouring bonds kept parts of it that do not overlap, so that "
     "nothing was left. The fidelity is 0, and the values in this result are not the circuit's. "
@@ -68,9 +69,17 @@ def fidelity_warning(log_estimate: float, log_pessimistic: float, is_dynamic: bo
     )
 
 
+def cut_means_warning(excess: float) -> str:
+    """`excess` is how far the cuts can have moved a mean over trajectories, in its standard errors."""
+    return (
+        f"{_OPENING_OF_MEANS} a mean by {excess:,.0f} times its standard error, which counts only the draws. "
+        "A run at a larger cap, with the same seed, shows how far it has."
+    )
+
+
 def is_truncation_warning(warning: str) -> bool:
     """Its advice has changed between releases, so a stored one is known by its opening words."""
-    return warning.startswith(_OPENING) or warning == WIPED_OUT_WARNING
+    return warning.startswith((_OPENING, _OPENING_OF_MEANS)) or warning == WIPED_OUT_WARNING
 
 
 def format_fidelity(log: float | None, digits: int = 6) -> str:

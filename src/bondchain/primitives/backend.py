@@ -212,5 +212,5 @@ def _experiment(pub: SamplerPub, bits: Array, metadata: dict[str, Any], memory: 
         header["creg_sizes"] = [[register.name, register.size] for register in circuit.cregs]
     quality = {name: float(metadata[name]) for name in QUALITY}
     return ExperimentResult(
-        pub.shots, True, data, status="DONE", header=header, seed_simulator=metadata["seed"], metadata=quality
+        len(bits), True, data, status="DONE", header=header, seed_simulator=metadata["seed"], metadata=quality
     )

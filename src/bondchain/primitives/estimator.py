@@ -2,6 +2,7 @@
 
 import copy
 import math
+import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Real
@@ -25,14 +26,16 @@ from bondchain.primitives.jobs import (
     QiskitJob,
     points_of,
     pub_metadata,
+    shots_run,
     snapshot,
 )
 from bondchain.primitives.small_weights import coerced_pub, hermitian_operators
-from bondchain.results.fields import Trust
+from bondchain.results.fields import Trust, errors_of_means
 from bondchain.results.ladder import check_trust
 from bondchain.results.result import Result
 
 PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's BackendEstimatorV2.
+ACCEPTED_CLIMB = "The run was accepted at its error estimates. So those, and not bars, are the `stds`."
 # Any other gate's definition may hold a reset.
 _SURELY_UNITARY = (Barrier, Delay, PauliEvolutionGate, UnitaryGate)
 # Optimisers find a slope by a step of about 1e-8. The usual cutoff would discard all that the step changes,
@@ -62,9 +65,10 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     too, and a precision is met once they are below it.
 
     The values of a dynamic or noisy circuit are means over 1 / precision² trajectories, all at `max_bond`,
-    and `stds` are their standard errors. That of a Pauli string is then about the precision or less. Here a
-    precision of 0 stands for 1/64. The metadata has the number of `shots`. With `method="density"` there are
-    no trajectories: `stds` are the error estimates, and a precision needs `trust="estimate"`.
+    and the data has their `standard_errors`. That of a Pauli string is then about the precision or less, and
+    `stds` add the most that truncation can have done. Here a precision of 0 stands for 1/64. The metadata has
+    the number of `shots` that were run. With `method="density"` there are no trajectories: `stds` are the
+    error estimates, and a precision needs `trust="estimate"`.
 
     A result's metadata has `truncation_error`, `fidelity_estimate` and `fidelity_pessimistic`, each shaped
     like the parameter values.
@@ -136,22 +140,27 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
         def finish(results: list[Result]) -> PubResult:
             def shaped(by_run: Sequence[Mapping[str, float | None]]) -> Array:
-                numbers = [by_run[run].get(str(operator), 0) for run, operator in pairs]
+                numbers = [by_run[run].get(str(operator)) for run, operator in pairs]
                 return np.array(numbers, float).reshape(pub.shape)
 
-            estimates = [result.error_estimates for result in results]
-            errors = [result.standard_errors or result.error_bars for result in results]
+            errors = list(map(self._errors_of, results))
             fields = {"evs": shaped([result.observables for result in results]), "stds": shaped(errors)}
-            if any(estimates):
-                fields["error_estimates"] = shaped(estimates)
-                fields["stds"] = shaped(estimates if self._trust == "estimate" or is_density else errors)
+            for name in "error_estimates", "standard_errors":
+                if any(by_run := [getattr(result, name) for result in results]):
+                    fields[name] = shaped(by_run)
             data = DataBin(**fields, shape=pub.shape)
-            of_a_tolerance = ("tolerance_met",) if any(each.tolerance for each in results) else ()
+            of_a_tolerance = ("tolerance_met", "trust") if any(each.tolerance for each in results) else ()
             metadata = pub_metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
             if of_a_tolerance:  # A climb's own `max_bond` is only a limit.
                 bonds = [(each.rungs and each.rungs[-1].widest) or each.max_bond for each in results]
                 metadata["max_bond"] = np.reshape(bonds, pub.parameter_values.shape)
-            return PubResult(data, metadata | ({"shots": shots} if shots else {}))
+            if any(each.tolerance and each.trust != self._trust for each in results):
+                warnings.warn(ACCEPTED_CLIMB, stacklevel=1)
+            if shots:
+                metadata["shots"] = shots_run(
+                    shots, filter(None, (each.trajectory_count for each in results))
+                )
+            return PubResult(data, metadata)
 
         def as_the_compiler_finds() -> Iterator[JobDescription]:
             nonlocal shots
@@ -170,6 +179,15 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             for point, own in zip(points, wanted, strict=True)
         )
         return PubWork(as_the_compiler_finds() if doubtful else list(unitary_jobs), finish)
+
+    def _errors_of(self, result: Result) -> Mapping[str, float | None]:
+        """They go by what was run. A value with none gets NaN, unless the run was asked for no errors."""
+        if result.trajectory_count:
+            return errors_of_means(result, result.settings.request, result.qubit_count)
+        if not (result.tolerance or result.ladder or result.error_estimates):
+            return dict.fromkeys(result.observables, 0.0)
+        trust = result.trust if result.tolerance else self._trust
+        return result.error_estimates if trust == "estimate" or result.settings.method else result.error_bars
 
     def _check_has_a_cap(self, is_climb: bool) -> None:
         if self._needs_precision and not is_climb:

@@ -260,6 +260,13 @@ def pub_metadata(pub: Any, results: list[Result], *more_names: str) -> dict[str,
     return metadata
 
 
+def shots_run(asked_for: int, counts: Iterable[int]) -> int:
+    """As many as each of a pub's runs has. Those are fewer than were asked for if one was accepted early."""
+    if (count := min(counts, default=asked_for)) < asked_for:
+        warnings.warn(f"The run was accepted after {count:,} of {asked_for:,} shots.", stacklevel=1)
+    return count
+
+
 def _moves_of_state(state: State, expected_on: tuple[int, ...], count: int) -> tuple[int, ...]:
     """Where each of its qubits goes, for a circuit of `count` qubits with this layout. Empty: it stays."""
     left_on, width = state.label.final_layout, state.qubit_count

@@ -13,7 +13,15 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
-from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, points_of, pub_metadata, snapshot
+from bondchain.primitives.jobs import (
+    Launcher,
+    PubWork,
+    QiskitJob,
+    points_of,
+    pub_metadata,
+    shots_run,
+    snapshot,
+)
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.result import Result
 
@@ -94,11 +102,12 @@ def work_for_shots(
     rng = np.random.default_rng(seed)
 
     def finish(pub: SamplerPub, results: list[Result]) -> Any:
-        bits = np.zeros((len(results), pub.shots, pub.circuit.num_clbits), np.uint8)
+        shots = shots_run(pub.shots, filter(None, (len(result.plain_samples) for result in results)))
+        bits = np.zeros((len(results), shots, pub.circuit.num_clbits), np.uint8)
         for own, result in zip(bits, results, strict=True):
             if result.plain_samples:
-                own[:] = result.classical_bits
-        metadata = pub_metadata(pub, results) | {"shots": pub.shots, "seed": seed}
+                own[:] = result.classical_bits[:shots]
+        metadata = pub_metadata(pub, results) | {"shots": shots, "seed": seed}
         return shot_format(pub, bits.reshape(*pub.shape, *bits.shape[1:]), metadata)
 
     def work_for(pub: SamplerPub) -> PubWork:

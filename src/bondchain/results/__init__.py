@@ -16,7 +16,7 @@
     members.py     a list of circuits, or the shots of a dynamic one, as one job
     shot_trial.py  what such shots will cost, from a trial of the first
     mixture.py     means and standard errors over those shots
-    flips.py       what those errors allow for an event that no shot has had
+    flips.py       what those errors allow for an event that no shot has had, and what truncation adds
     units.py       how errors are squared without underflow
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing rungs to meet a tolerance

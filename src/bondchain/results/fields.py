@@ -29,6 +29,7 @@ from bondchain.mps.wiring import Register, classical_bits, sample_bits
 from bondchain.readout.point import Amplitude, Correlations, Probes, Way
 from bondchain.readout.request import Request, observable_name, parse_open_qubits, part_names
 from bondchain.results.arithmetic import ArithmeticChange
+from bondchain.results.flips import cut_errors
 from bondchain.results.stacking import StackedSeries, stacked
 
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
@@ -109,6 +110,16 @@ def errors_in_order(
         return errors.get(name, missing)
 
     return _floats(list(map(error, _observable_names(request, values))))
+
+
+def errors_of_means(read: "ResultFields | Series", request: Request, qubit_count: int) -> dict[str, Any]:
+    """By observable: its standard error, and in squares with that the most that truncation can have done."""
+    if not read.standard_errors:
+        return {}
+    # Release 0.1 had only the estimate.
+    log = np.fmin(read.log_fidelity_estimate, np.array(read.log_fidelity_pessimistic or math.nan, float))
+    of_cuts = cut_errors(request.observables, qubit_count, read.standard_errors, log)
+    return {name: np.hypot(error, of_cuts[name]) for name, error in read.standard_errors.items()}
 
 
 def _has_parts(name: str, values: Mapping[str, object]) -> bool:
@@ -313,8 +324,10 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
 
     @cached_property
     def errors(self) -> Floats:
-        """The error bars or standard errors of `values`, as in `Result.errors`, point by point."""
-        of_means, bars = map(self._in_order_given, (self.standard_errors, self.error_bars))
+        """The error bars of `values`, or the errors of means, as in `Result.errors`, point by point."""
+        qubit_count = max(map(len, self.plain_bond_dimensions), default=0) + 1
+        by_name = errors_of_means(self, self.request or Request(), qubit_count)
+        of_means, bars = map(self._in_order_given, (by_name, self.error_bars))
         return np.where(np.isnan(of_means), bars, of_means)
 
     @cached_property
@@ -457,6 +470,7 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     start_lacks_phase: bool = False  # The start state came from a trajectory, and so has no global phase.
     compiler_error: float = 0.0  # How far the compiler may have moved the state: see mps/allowances.py.
     start_may_be_laid_out: bool = False  # A transpiler may have renumbered its qubits.
+    pair_turns: tuple[float, ...] | UnsetType = UNSET  # Of a ladder: how weak its gates are. See `Header`.
     settings: Settings
     timing: Timing
     counts: Counts
@@ -512,11 +526,12 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
 
     @_stacked_in_a_list
     def errors(self) -> Floats:
-        """The error bars of `values`, or their standard errors if they are means over trajectories.
+        """The error bars of `values`. Of means over trajectories: their standard errors and truncation.
 
         NaN if there was only one cap and one trajectory, or a value has not converged.
         """
-        return self._in_order_given(self.standard_errors or self.error_bars)
+        of_means = errors_of_means(self, self.settings.request, self.qubit_count)
+        return self._in_order_given(of_means or self.error_bars)
 
     @_stacked_in_a_list
     def estimated_errors(self) -> Floats:

@@ -3,11 +3,18 @@
 Gates can spread one error to every term of a sum, so the jump is the whole range of the sum: twice its
 weights, added up. An event whose bias exceeds k standard errors then has a chance of over k / N in each of
 N shots, so all of them miss it less often than once in e^k runs. That holds for every circuit.
+
+Truncation moves all shots alike, so no scatter shows it. An infidelity δ can move a mean by √δ jumps.
 """
 
 import math
+from collections.abc import Iterable
 from functools import lru_cache
 
+import numpy as np
+from numpy.typing import ArrayLike
+
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import parse_observables
 from bondchain.results.units import unit_of
 
@@ -26,3 +33,11 @@ def squared_jumps(texts: tuple[str, ...], qubit_count: int, is_whole: bool) -> d
         sizes = [size / unit for size in sizes]
         jumps[name] = math.fsum(sizes) ** 2 if is_whole else math.fsum(size**2 for size in sizes), unit
     return jumps
+
+
+def cut_errors(
+    texts: tuple[str, ...], qubit_count: int, names: Iterable[str], log_fidelity: ArrayLike
+) -> dict[str, Array]:
+    """How far truncation can have moved each of these means. The fidelity may be that of several points."""
+    jumps, distance = squared_jumps(texts, qubit_count, True), np.sqrt(-np.expm1(log_fidelity) + 0.0)
+    return {name: math.sqrt(jumps[name][0]) * jumps[name][1] * distance for name in names}

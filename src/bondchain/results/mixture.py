@@ -23,16 +23,18 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.mps.fidelity import is_truncation_warning
+from bondchain.mps.fidelity import cut_means_warning, is_truncation_warning
 from bondchain.readout.point import Correlations
 from bondchain.results.arithmetic import joined
 from bondchain.results.assembly import GATE_COUNTS, totals_of, truncation_warning
+from bondchain.results.fields import errors_of_means
 from bondchain.results.flips import squared_jumps
 from bondchain.results.result import Floats, Result, Series
 from bondchain.results.units import unit_of
 
 Part = TypeVar("Part", Result, Series)
 _SQUARE_UNDERFLOWS_BELOW = 1e-150  # Release 0.2 squared errors as they were, and so lost the smaller ones.
+MOST_SILENT_EXCESS = 3  # A warning tells if the cuts can have moved a mean by more standard errors than this.
 
 # Each field that is averaged and has a standard error, with the field that holds the error.
 _ERROR_FIELDS: dict[object, dict[str, str]] = {
@@ -234,6 +236,7 @@ def _with_means(
     root = reduce(lambda later, earlier: earlier.joined(later, unseen), reversed(branches))
     numbers = [iter(each.data) for each in (root.means, root.errors, root.truncation, root.bonds.astype(int))]
     whole = _filled(whole, *numbers)
+    warning = truncation_warning(whole, is_dynamic=True) or _warning_of_cut_means(whole)
     other_warnings = [warning for warning in first.warnings if not is_truncation_warning(warning)]
     return replace(
         whole,
@@ -242,11 +245,17 @@ def _with_means(
         counts_whole_jump=root.has_unseen_part,
         plain_series=_filled(whole.plain_series, *numbers) if whole.plain_series else None,
         outcomes=dict(sorted(outcomes.items())),
-        warnings=[*filter(None, [truncation_warning(whole, is_dynamic=True)]), *other_warnings],
+        warnings=[*filter(None, [warning]), *other_warnings],
         block_gates=[],
         last_block_layers=[],
         settings=replace(first.settings, request=replace(first.settings.request, shots=root.shot_count)),
     )
+
+
+def _warning_of_cut_means(means: Result) -> str | None:
+    errors = errors_of_means(means, means.settings.request, means.qubit_count)
+    excess = max((errors[name] / own for name, own in means.standard_errors.items() if own), default=0.0)
+    return cut_means_warning(excess) if excess > MOST_SILENT_EXCESS else None
 
 
 def by_circuit(results: Iterable[Result]) -> Iterator[Result]:
