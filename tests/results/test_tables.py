@@ -102,3 +102,9 @@ def test_a_small_correlation_is_shown():
     circuit.ry(2e-8, 0)
     circuit.h(1)
     assert "2.00e-08" in describe(bondchain.run(circuit, 2, "Z0", correlations="XX", progress=False))
+
+
+def test_a_table_of_correlations_has_the_digits_that_its_bars_vouch_for():
+    table = {"ZZ 0 : 1": Correlations((0,), [[0.99999838000044]], (1,))}
+    result = replace(RESULT, plain_correlations=table, plain_correlation_error_bars={"ZZ 0 : 1": [[1.1e-9]]})
+    assert "0.9999983800" in describe(result)

@@ -325,8 +325,13 @@ def sample_tables(result: ResultFields) -> list[TextTable]:
 def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -> list[TextTable]:
     """The values, and then any error estimates and bars. They can be huge, so they are cut first."""
     values = result.plain_correlations[key].values
-    cells = [list(map(_correlation_text, row)) for row in values[:most_rows]]
     bars = result.plain_correlation_error_bars.get(key, [])[:most_rows]
+    errors = result.plain_correlation_standard_errors.get(key)
+    kind, shown = ("standard errors", errors.values[:most_rows]) if errors else ("error bars", bars)
+    estimates = result.plain_correlation_error_estimates.get(key, [])[:most_rows]
+    least = min(filter(None, (each for row in (*shown, *estimates) for each in row)), default=1.0)
+    decimals = max(DECIMALS_IN_A_MATRIX, _decimals(least, None))
+    cells = [[_correlation_text(each, decimals) for each in row] for row in values[:most_rows]]
     not_converged = [(i, j) for i, row in enumerate(bars) for j, bar in enumerate(row) if bar is None]
     for i, j in not_converged:
         cells[i][j] += "?"
@@ -342,10 +347,7 @@ def _correlation_tables(result: ResultFields, key: str, most_rows: int | None) -
             rows, ["qubit", *(f" {qubit}" for qubit in columns)], title, len(values) - len(cells)
         )
 
-    errors = result.plain_correlation_standard_errors.get(key)
-    kind, shown = ("standard errors", errors.values[:most_rows]) if errors else ("error bars", bars)
     bar_cells = [list(map(_bar_text, row)) for row in shown]
-    estimates = result.plain_correlation_error_estimates.get(key, [])[:most_rows]
     return [
         labelled(cells, f"correlations {key}{remark}"),
         labelled([list(map(_estimate_text, row)) for row in estimates], f"error estimates of {key}"),
@@ -501,9 +503,9 @@ def _number(value: float, decimals: int = DECIMALS) -> str:
     return f"{value: .{max(2, decimals - 4)}e}" if 0 < abs(value) < SMALL else f"{value: z.{decimals}f}"
 
 
-def _correlation_text(value: float) -> str:
-    is_hidden = abs(value) > FINEST and not round(value, DECIMALS_IN_A_MATRIX)
-    return f"{value: .2e}" if is_hidden else f"{value: z.{DECIMALS_IN_A_MATRIX}f}"
+def _correlation_text(value: float, decimals: int) -> str:
+    is_hidden = abs(value) > FINEST and not round(value, decimals)
+    return f"{value: .2e}" if is_hidden else f"{value: z.{decimals}f}"
 
 
 def _down_to_error(value: float, bar: Bar, estimate: float | None) -> str:
