@@ -346,3 +346,20 @@ def test_a_final_measurement_beside_the_barrier_of_a_stop_counts_on_its_own_side
     result = bondchain.run(circuit, 1, progress=False, **options)
     assert "stopped at barrier 1" in result.warnings[-1]
     assert result.classical_bits.tolist() == [[is_before_the_barrier]]
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_under_a_threshold_leaving_out_idle_qubits_changes_no_shot():
+    circuit, rng = QuantumCircuit(127, 1), np.random.default_rng(1)
+    for layer in range(60):
+        for qubit in range(12):
+            circuit.ry(rng.uniform(0, 3), qubit), circuit.rz(rng.uniform(0, 3), qubit)
+        circuit.rzz(0.5, range(layer % 2, 11, 2), range(layer % 2 + 1, 12, 2))
+        if layer == 2:
+            circuit.measure(0, 0), circuit.reset(0)
+    both, *alone = (
+        bondchain.run(circuit, None, "Z5", threshold=1e-5, seed=3, progress=False, **options)
+        for options in ({"shots": 2}, {"shots": 1, "trajectory": 0}, {"shots": 1, "trajectory": 1})
+    )
+    assert both.counts.single_precision_gates == sum(each.counts.single_precision_gates for each in alone) > 0
+    assert both.values == pytest.approx(np.mean([each.values for each in alone]), abs=1e-14)

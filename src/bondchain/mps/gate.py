@@ -136,7 +136,7 @@ def advance(program: Program, left: Site, right: Site, truncation: Truncation, t
     `threads` is the size of the process's pool of cores (kernel/pool.c). Those that are idle help.
     """
     pages = program.page(left.index, left.clock), program.page(right.index, right.clock)
-    truncation = truncation.on_chain(program.site_count)
+    truncation = truncation.on_chain(program.header.chain_length)
     if program.is_at_recipe(left) and program.next_step(left) == program.next_step(right):
         if program.header.has_fans:
             return _follow_fan(program, left, right)

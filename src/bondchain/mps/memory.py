@@ -48,5 +48,7 @@ def gate_need(program: Program, left: Site, right: Site, truncation: Truncation,
 
     pair = (site_for_kernel(site, program.page(site.index, site.clock)) for site in (left, right))
     with granting(0, refuse):
-        kernel.advance(*pair, settings_for_kernel(truncation.on_chain(program.site_count), threads), 0, None)
+        kernel.advance(
+            *pair, settings_for_kernel(truncation.on_chain(program.header.chain_length), threads), 0, None
+        )
     return claimed

@@ -83,7 +83,7 @@ class TileLoop:
         row_length = program.site_count + 2  # There is an absent site beyond each end.
         self._memory = np.zeros(kernel.loop_bytes(row_length), np.uint8)
         self._address = self._memory.ctypes.data
-        settings = gate.settings_for_kernel(truncation.on_chain(program.site_count), threads)
+        settings = gate.settings_for_kernel(truncation.on_chain(program.header.chain_length), threads)
         kernel.start_loop(self._address, settings, row_length)
         assert all(wanted.nbytes == program.site_count for _, wanted in readings)
         addresses = [(layer, wanted.ctypes.data) for layer, wanted in readings]
@@ -193,6 +193,8 @@ def run_to_end(
             step = program.next_step(site)
             may_go_on = step[1] == index and step[0] < end and not (is_pausing or follower)
             if may_go_on and partner and program.is_at_recipe(site) and program.next_step(partner) == step:
+                for each in site, partner:  # A reading may lie between their last gates and this one.
+                    next_reading(each, step[0])
                 site, out[index + 1] = gate.advance(program, site, partner, truncation)
                 spent.gate_count += 1
                 step, is_pausing = program.next_step(site), should_pause()

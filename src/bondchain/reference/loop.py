@@ -106,7 +106,10 @@ def run_reference(
                 if program.is_dynamic or program.header.has_fans:
                     sites[bond], sites[bond + 1] = advance(program, left, right, truncation)
                 else:
-                    count, own = program.bond_gate_counts.item(bond), truncation.on_chain(program.site_count)
+                    count, own = (
+                        program.bond_gate_counts.item(bond),
+                        truncation.on_chain(program.header.chain_length),
+                    )
                     sites[bond : bond + 2] = apply_gate(left, right, matrix, layer, own, 1, count)
                 gates_done += 1
                 if on_gate:

@@ -34,7 +34,10 @@ class SortedCopy:
 
     def __init__(self, program: Program, request: Request, truncation: Truncation) -> None:
         self.own_request, self._reader = request, None
-        self._order, self._truncation = program.header.qubit_order, truncation.on_chain(program.site_count)
+        self._order, self._truncation = (
+            program.header.qubit_order,
+            truncation.on_chain(program.header.chain_length),
+        )
         if needs_sorted_copy(request, program.header):
             self.own_request = replace(request, entropies=False)
             in_order = copy(program)

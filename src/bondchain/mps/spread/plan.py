@@ -95,7 +95,7 @@ class SpreadGate:
     def __init__(
         self, program: Program, headers: tuple[SiteHeader, SiteHeader], matrix: Array, truncation: Truncation
     ) -> None:
-        self._matrix, self._truncation = matrix, truncation.on_chain(program.site_count)
+        self._matrix, self._truncation = matrix, truncation.on_chain(program.header.chain_length)
         self._sites, self._ordering = (
             (headers[0].site, headers[1].site),
             OrderWriter(headers, matrix, truncation),
