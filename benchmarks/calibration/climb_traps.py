@@ -1,11 +1,12 @@
 """Circuits that are built to fool a climb in the threshold. climbs.py runs them.
 
-Each makes a loss that all rungs share, and most hide it beside one that shrinks. All gates join neighbours,
-and iSWAPs carry the qubits, so no better order can undo a trap.
+Each makes a loss that all rungs share, and most hide it beside one that shrinks. In most, all gates join
+neighbours and iSWAPs carry the qubits, so no better order can undo a trap. A few are plain physics.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import partial
 from itertools import product
 
@@ -164,6 +165,56 @@ def weak_term(rng: Random) -> Trap:
     return _trap(n, filled(range(0, n, 2)) + step * count)
 
 
+def _deep(rng: Random, n: int, step: list[Gate], count: int, far: list[tuple[int, int]]) -> Trap:
+    """From a Néel state. The compiler may choose the order, as it does for a user."""
+    options: dict[str, object] = {"keep_order": not rng.integers(4)}
+    return Trap(n, filled(range(1, n, 2)) + step * count, (8, 16), "vector", far, options)
+
+
+def _fields(angles: Iterable[float]) -> list[Gate]:
+    return [((qubit,), turn(Z=angle)) for qubit, angle in enumerate(angles)]
+
+
+def slow_resonance(rng: Random) -> Trap:
+    """Spins in a superlattice hop by a power law. Only those a period apart are resonant, and weakly so."""
+    n, count, period = 7, int(spread_evenly(rng, 1000, 2000)), 3
+    nearest, power = spread_evenly(rng, 1e-3, 3e-3), rng.uniform(6, 7)
+    step: list[Gate] = [
+        ((left, left + distance), hop(nearest / distance**power))
+        for distance in range(1, period + 1)
+        for first in range(2 * distance)
+        for left in range(first, n - distance, 2 * distance)
+    ]
+    step += _fields([0, 0.5, 1.2][qubit % period] for qubit in range(n))
+    return _deep(rng, n, step, count, [(left, left + period) for left in range(n - period)])
+
+
+def virtual_resonance(rng: Random) -> Trap:
+    """Only neighbours hop, so no gate is as weak as the resonance, which is of second or third order."""
+    n, count, period = 8, int(spread_evenly(rng, 400, 3000)), int(rng.choice([2, 3]))
+    angle = (spread_evenly(rng, 2e-3, 0.1) / count) ** (1 / period) / 2
+    step = chain(n, hop(angle)) + _fields([0, 0.5, 1.2][qubit % period] for qubit in range(n))
+    trap = _deep(rng, n, step, count, [(left, left + period) for left in range(n - period)])
+    return replace(trap, gates=filled([0, 1, 4]) + step * count)
+
+
+def weakly_closed_ring(rng: Random) -> Trap:
+    """A tilted chain is frozen, but a weak link joins its ends, which have the same field."""
+    n, count = 8, int(spread_evenly(rng, 200, 3000))
+    step = [*chain(n, hop(spread_evenly(rng, 3e-4, 0.03))), *_fields(0.6 * (q % (n - 1)) for q in range(n))]
+    step.append(((0, n - 1), hop(spread_evenly(rng, 2e-3, 0.05) / count)))
+    return _deep(rng, n, step, count, [(0, n - 1)])
+
+
+def power_law(rng: Random) -> Trap:
+    """An everyday Ising quench whose far couplings are weak. They must not make its climb much dearer."""
+    n, count, power = 14, int(rng.integers(10, 40)), rng.choice([3, 6])
+    dt = rng.uniform(1.5, 3) / count
+    pairs = [(left, left + distance) for distance in range(1, 7) for left in range(n - distance)]
+    step: list[Gate] = [((left, right), turn(ZZ=2 * dt / (right - left) ** power)) for left, right in pairs]
+    return _deep(rng, n, step + on_each(range(n), turn(X=2 * dt)), count, [(4, 7), (2, 8)])
+
+
 def tuned_mask(rng: Random, pad: int = 0) -> Trap:
     """A tiny turn adds up beneath one that alternates, and that only the finer rung keeps.
 
@@ -182,7 +233,10 @@ def tuned_mask(rng: Random, pad: int = 0) -> Trap:
 
 _PAIRS = buried_pair, deep_pair, wide_pair, spectators
 _OTHERS = flat_pair, frozen_link, weak_ladder, rare_cat, many_pairs, tilted_string, weak_term
-FAMILIES: dict[str, Callable[[Random], Trap]] = {draw.__name__: draw for draw in (*_PAIRS, *_OTHERS)}
+_PHYSICS = slow_resonance, virtual_resonance, weakly_closed_ring, power_law
+FAMILIES: dict[str, Callable[[Random], Trap]] = {
+    draw.__name__: draw for draw in (*_PAIRS, *_OTHERS, *_PHYSICS)
+}
 # These are tuned against the estimates, and can fool them. The bars must hold them all the same.
 TUNED: dict[str, Callable[[Random], Trap]] = {
     **{f"disguised_{draw.__name__}": partial(draw, is_disguised=True) for draw in _PAIRS},

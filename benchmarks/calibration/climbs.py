@@ -77,6 +77,8 @@ class Finding(NamedTuple):
     claims: list[float]  # For each tolerance that was met: the worst error, in tolerances.
     worst_in_bars: float  # Of any value at any rung.
     has_single_precision: bool
+    in_estimates: np.ndarray  # The errors of the first climb's values, unless they are negligible.
+    gate_s: float  # The time of its gates, at all rungs.
 
 
 def climb(circuit: Any, limit: int, texts: list[str], limit_s: float, **options: Any) -> Result:
@@ -127,7 +129,7 @@ def try_climbs(family: str, seed: int, trust: str, is_dear: bool, limit_s: float
         circuit.barrier()
         circuit.compose(circuit_of(trap, trap.gates[first:end], False), inplace=True)
 
-    claims, rungs, has_single = [], [], False
+    claims, rungs, has_single, gate_s = [], [], False, 0.0
     asked, tolerance = np.arange(len(texts) if seed % 4 < 2 else len(texts) - len(trap.sums)), 0.0
     for _ in range(2):
         tolerance = tolerance or spread_evenly(rng, 1e-5, 3e-2)
@@ -144,6 +146,7 @@ def try_climbs(family: str, seed: int, trust: str, is_dear: bool, limit_s: float
             claims.append(errors.max() / tolerance)
         elif (until := result.tolerance_met_until) is not None:
             claims.append(errors[last.layers <= until].max() / tolerance)
+        gate_s = gate_s or sum(each.timing.kernel_cpu_s for each in result.ladder or [result])
         has_single |= any(each.counts.single_precision_gates for each in result.ladder or [result])
         # The value and the rung at which the estimates came nearest to being fooled.
         each, errors = max(rungs[-1], key=lambda rung: _in_estimates(*rung).max())
@@ -153,7 +156,9 @@ def try_climbs(family: str, seed: int, trust: str, is_dear: bool, limit_s: float
         asked, tolerance = asked[[worst]], errors[point, worst] * rng.uniform(0.5, 1)
     every = [rung for own in rungs for rung in own]
     in_bars = (np.nan_to_num(errors * (errors > NEGLIGIBLE) / each.errors).max() for each, errors in every)
-    return Finding(len(rungs), claims, max(in_bars, default=0), has_single)
+    in_estimates = _in_estimates(*rungs[0][-1]) if rungs else np.zeros(0)
+    in_estimates = in_estimates[in_estimates > 0]
+    return Finding(len(rungs), claims, max(in_bars, default=0), has_single, in_estimates, gate_s)
 
 
 def _in_estimates(read: Result | Series, errors: np.ndarray) -> np.ndarray:
@@ -181,6 +186,9 @@ def report(family: str, findings: dict[int, Finding], trust: str) -> bool:
         f"{max(claims, default=0):.2f}",
         f"{in_bars:.2f}",
     ]
+    misses = np.concatenate([each.in_estimates for each in found])
+    cells += [f"{1 / np.median(misses):.0f}", f"{misses.max():.2f}"] if len(misses) else ["", ""]
+    cells += [f"{sum(each.gate_s for each in found):.1f}"]
     print("|", " | ".join(map(str, [*cells, " ".join(map(str, fooled[:8]))])), "|", flush=True)
     return in_bars <= 1 and (not fooled or (trust == "estimate" and family in climb_traps.TUNED))
 
@@ -198,9 +206,10 @@ def main() -> None:
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     print(
         "| Family | Circuits | Out of time | With single precision | Climbs | Tolerances met | Met falsely "
-        "| Worst error, in tolerances | Worst error, in bars | Seeds that fooled it |"
+        "| Worst error, in tolerances | Worst error, in bars | Median estimate ÷ error "
+        "| Worst miss, in estimates | Seconds in gates | Seeds that fooled it |"
     )
-    print("|---" * 10 + "|")
+    print("|---" * 13 + "|")
     attempt = partial(_quietly, trust=options.trust, is_dear=options.dear, limit_s=options.limit_s)
     with ProcessPoolExecutor(options.jobs) as pool:
         begun = {family: pool.map(attempt, [family] * len(seeds), seeds) for family in options.only}

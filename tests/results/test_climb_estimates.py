@@ -5,7 +5,10 @@ import io
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.circuit.library import XXPlusYYGate
+from qiskit.quantum_info import Operator, Pauli, Statevector
 
+import bondchain
 from benchmarks.calibration.climbs import climb, try_climbs
 from benchmarks.calibration.exact import add_gates, by_free_fermions
 from benchmarks.calibration.families import on_each, turn
@@ -17,7 +20,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
-from bondchain.results import climb_estimates
+from bondchain.results import climb_estimates, tolerance
 from tests.results.test_ladder import circuit
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -88,3 +91,42 @@ def test_the_compiler_notes_a_weak_turn_that_it_fuses_into_a_strong_gate_and_cha
         5: 0.04,
         9: 0.003,
     }
+
+
+def test_weak_gates_that_repeat_beneath_other_cuts_prevent_a_false_claim(monkeypatch):
+    """Spins in a superlattice, in which only third neighbours are resonant."""
+    count, repeats, step = 7, 1787, QuantumCircuit(7)
+    for distance in 1, 2, 3:
+        for first in range(2 * distance):
+            for left in range(first, count - distance, 2 * distance):
+                step.append(XXPlusYYGate(3e-3 / distance**7), [left, left + distance])
+    for qubit in range(count):
+        step.rz((0, 0.5, 1.2)[qubit % 3], qubit)
+    built = QuantumCircuit(count)
+    with built.for_loop(range(repeats)):
+        built.compose(step, inplace=True)
+    state = Statevector.from_label("0101010").evolve(Operator(step).power(repeats))
+    exact = state.expectation_value(Pauli("YX"), [1, 4]).real
+
+    def claim():
+        options = {"tolerance": 2e-3, "trust": "estimate", "start_bits": "0101010", "progress": False}
+        result = bondchain.run(built, observables="X1 Y4", threads=1, **options)
+        assert result.tolerance_met
+        return abs(result.values[0] - exact) / result.estimated_errors[0]
+
+    monkeypatch.setattr(tolerance, "CHEAP_S", 0)
+    assert claim() < 1
+    monkeypatch.setattr(climb_estimates, "_repeated_turns", lambda _, cuts: 0 * cuts)
+    assert claim() > 2
+
+
+def test_a_wide_bond_of_the_start_state_that_gets_no_gate_does_not_end_the_climb():
+    first, second = QuantumCircuit(16), QuantumCircuit(16)
+    for built, qubits, angle, count in (first, range(10), 1, 12), (second, range(10, 16), 0.05, 30):
+        for _ in range(count):
+            built.rx(angle, qubits), built.rzz(angle, qubits[:-1], qubits[1:])
+    start = bondchain.run(first, 32, cutoff=0, keep_state=True, progress=False).state
+    result = bondchain.run(second, 16, "X11 Y13", start_state=start, tolerance=1e-4, progress=False)
+    exact = Statevector(second).expectation_value(Pauli("YX"), [11, 13]).real
+    assert max(start.bond_dimensions) > 16 >= max(rung.widest for rung in result.rungs)
+    assert result.tolerance_met and abs(result.values[0] - exact) <= result.estimated_errors[0]

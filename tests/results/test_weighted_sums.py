@@ -120,3 +120,37 @@ def test_the_estimate_of_a_long_sum_is_far_below_the_sum_of_its_terms_estimates(
         circuit, 128, [" + ".join(terms).replace("+ -", "- "), *terms], error_bars=True, progress=False
     )
     assert result.estimated_errors[0] < result.estimated_errors[1:].sum() / 3
+
+
+def linked_halves(coupling, link):
+    circuit = QuantumCircuit(QUBITS)
+    for step in range(16):
+        circuit.rx(0.42, range(QUBITS)), circuit.rz(0.2, range(QUBITS))
+        for left in [*range(0, QUBITS - 1, 2), *range(1, QUBITS - 1, 2)]:
+            is_weak = left == 5 and link != "ring" and (link == "middle" or step < 13)
+            circuit.rzz(0.8 * (coupling if is_weak else 1), left, left + 1)
+        circuit.rzz(0.8 * coupling * (link == "ring"), 0, QUBITS - 1)
+    return circuit
+
+
+@pytest.mark.parametrize("link", ["middle", "joined late", "ring"])
+@pytest.mark.parametrize(
+    "options", [{"threshold": 1e-5, "error_bars": True}, {"max_bond": 16, "error_bars": True}], ids=str
+)
+def test_what_all_rungs_drop_of_a_weak_link_adds_up_in_a_linear_response(link, options):
+    qubits, letters = [0, QUBITS - 1] if link == "ring" else [5, 6], [p + q for p in "XYZ" for q in "XYZ"]
+    across = [SparsePauliOp.from_sparse_list([(each, qubits, 1)], QUBITS) for each in letters]
+    pair = [linked_halves(each, link) for each in (1e-5, -1e-5)]
+    plus, minus = (
+        [state.expectation_value(each).real for each in across] for state in map(Statevector, pair)
+    )
+    found = weighted_sum(bondchain.run(pair, observables=across, progress=False, **options), [1, -1])
+    assert (abs(found.values - plus + minus) <= found.estimated_errors).all()
+
+
+def test_evolutions_are_added_only_at_equal_times():
+    model = ["Z0 Z1 + Z1 Z2", "X0 + X1 + X2"]
+    early, late = (bondchain.evolve(model, times, 8, "Z1", progress=False) for times in ([0.5, 2], [1, 2]))
+    assert not weighted_sum([early, early], [1, -1]).series.values.any()
+    with pytest.raises(BadInput, match="different times"):
+        weighted_sum([early, late], [1, -1])

@@ -28,7 +28,8 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     has_many_shots: bool = False  # If they are trajectories, their cuts are read in any order of the qubits.
     reads_only_means: bool = False  # And samples. See `Request.reads_only_means`.
     as_written: bool = False  # The reader must keep every barrier, and fuse nothing.
-    notes_turns: bool | UnsetType = UNSET  # A tolerance needs `Header.turns`.
+    notes_turns: bool | UnsetType = UNSET  # A tolerance needs `Header.turns`,
+    notes_pair_turns: bool | UnsetType = UNSET  # and any ladder `Header.pair_turns`.
     cone_of: Request | None = None  # Keep only the light cone of what this reads. See light_cone.py.
     start: StartOutline | None = None  # If the run starts from a saved state.
     bra: StartOutline | None = None  # With no start state, the qubits stay in the order of this one.
@@ -63,7 +64,11 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
 
     def for_ladder(self, ladder: Ladder | None) -> Self:
         """Its rungs have several caps."""
-        return replace(self, max_bond=None, notes_turns=bool(ladder.tolerance) or UNSET) if ladder else self
+        if not ladder:
+            return self
+        return replace(
+            self, max_bond=None, notes_turns=bool(ladder.tolerance) or UNSET, notes_pair_turns=True
+        )
 
     def with_opening_noted(self, wiring: Wiring, opens_with_barrier: bool) -> Wiring:
         """That matters only to a series at barriers that may follow another."""

@@ -4,9 +4,9 @@ None of this changes a gate. It is kept in the program's header, so that whoever
 samples of all qubits into the outcomes that Qiskit would count, wherever the circuit was compiled.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
-from itertools import accumulate
+from itertools import accumulate, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -49,8 +49,11 @@ class Wiring(Struct, frozen=True):
     opens_with_barrier: bool | UnsetType = UNSET
     is_only_a_kick: bool | UnsetType = UNSET  # It has gates, but no layer that `every_layers` counts.
     hides_a_count: bool | UnsetType = UNSET  # A wide gate conserves the number of ones, and its parts do not.
-    # For each classical bit, the chances to misread a 0 and a 1. A dynamic program draws those in its gates.
+    # The errors of final measurements, in order: the chances to misread a 0 and a 1. Gates draw all others.
     readout_errors: tuple[tuple[float, float], ...] | UnsetType = UNSET
+    # For each of those, the bits that it strikes together, each with the qubit that the bit must then hold.
+    # Without this, error k strikes bit k.
+    misread_bits: tuple[tuple[tuple[int, int], ...], ...] | UnsetType = UNSET
 
     @classmethod
     def of(
@@ -86,16 +89,39 @@ class Wiring(Struct, frozen=True):
             own[:, bit], qubits[bit] = np.where(counts, samples, own[:, bit]), UNMEASURED
         return own[:, :shown_count], tuple(qubits[:shown_count])
 
-    def misread(self, bits: Array, seed: Sequence[int]) -> Array:
-        """bits[shot, bit], as they are recorded. The `seed` is that of the samples."""
-        if not self.readout_errors:
+    def misread(
+        self, bits: Array, measured_qubits: Sequence[int], seed: int, trajectories: Sequence[int]
+    ) -> Array:
+        """bits[shot, bit], as they are recorded. Each shot has a trajectory's number, or all have one."""
+        if not (self.readout_errors and len(bits)):
             return bits
-        draws = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=_STREAM_OF_READOUT_ERRORS))
         of_zero, of_one = np.array(self.readout_errors).T
-        parts = np.array_split(bits, 1 + bits.size // 2**20)
-        return np.vstack(
-            [each ^ (draws.random(each.shape) < np.where(each, of_one, of_zero)) for each in parts]
+        keys = (
+            np.random.SeedSequence([at, seed], spawn_key=_STREAM_OF_READOUT_ERRORS) for at in trajectories
         )
+        streams = map(np.random.default_rng, keys)
+        shared = next(streams) if len(trajectories) == 1 else None
+        recorded, rounds = bits.copy(), self._strikes_in_rounds(measured_qubits)
+        for part in np.array_split(recorded, min(len(bits), 1 + len(bits) * len(of_zero) // 2**20)):
+            if shared:
+                draws = shared.random((len(part), len(of_zero)))
+            else:
+                draws = np.array([each.random(len(of_zero)) for each in islice(streams, len(part))])
+            for errors, own in rounds:
+                part[:, own] ^= draws[:, errors] < np.where(part[:, own], of_one[errors], of_zero[errors])
+        return recorded
+
+    def _strikes_in_rounds(self, measured_qubits: Sequence[int]) -> list[Array]:
+        """Each round is a row of errors and a row of their bits, and has no bit twice."""
+        if not self.misread_bits:
+            return [np.tile(np.arange(len(measured_qubits)), (2, 1))]
+        rounds, counts = defaultdict[int, list[tuple[int, int]]](list), [0] * len(measured_qubits)
+        for error, struck in enumerate(self.misread_bits):
+            for bit, qubit in struck:
+                if measured_qubits[bit] == qubit:
+                    rounds[counts[bit]].append((error, bit))
+                    counts[bit] += 1
+        return [np.array(each).T for each in rounds.values()]
 
     @property
     def has_final_measurements(self) -> bool:
@@ -119,7 +145,8 @@ class Wiring(Struct, frozen=True):
             and all(0 <= bit < self._own_count for bit in named_bits)
             and max(len(self.final_layout), len(self.initial_layout or ())) <= qubit_count
             and all(0 <= qubit < qubit_count for qubit in self.final_layout)
-            and len(self.readout_errors or self.measured_qubits) == len(self.measured_qubits)
+            and len(self.readout_errors or ()) in (0, len(self.misread_bits or self.measured_qubits))
+            and all(0 <= bit < len(self.measured_qubits) for own in self.misread_bits or () for bit, _ in own)
             and all(0 <= chance <= 1 for both in self.readout_errors or () for chance in both)
             and len(spares) <= qubit_count
             and all(0 <= qubit < qubit_count for move in spares for qubit in move)

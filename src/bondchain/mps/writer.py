@@ -33,9 +33,8 @@ class ProgramWriter:
         if header.other_order_layers:
             self._hash.update(f"{header.other_order} {header.other_order_layers}".encode())
         self._hash.update(header.cone_letters)
-        for part in filter(
-            None, [header.cones, header.places, header.wiring.readout_errors, header.times, header.cooled]
-        ):
+        misreading = header.wiring.readout_errors, header.wiring.misread_bits
+        for part in filter(None, [header.cones, header.places, *misreading, header.times, header.cooled]):
             self._hash.update(str(part).encode())
         self._page_offsets = [file.write(PACKED_MAGIC if is_packed else MAGIC)]
         self._is_packed, self._packed_count, self._codes = is_packed, 0, bytearray()

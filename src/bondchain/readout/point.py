@@ -149,6 +149,7 @@ class Probes(Struct, frozen=True):
     reading: Way = "traversed"
     cuts: bytes = b""  # Under a threshold, at the checks and at the end: those of every bond (mps/cuts.py).
     turns: tuple[float, ...] | None = None  # See `Header.turns`.
+    repeated_turns: tuple[float, ...] | None = None
 
     def __post_init__(self) -> None:
         """A point from before 0.2 has no totals, so it gets the most that they can have been.

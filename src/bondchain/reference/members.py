@@ -308,9 +308,9 @@ class _Trajectories:
         self._read(self._reader_for(1 + len(company.shots)), layers[-1], turn)
         return turn.points
 
-    def assemble(self, shot: int, points: list[Point]) -> Result:
-        request = one_shot(self._request, shot)
-        return assemble(self._program.header, self._truncation, request, points, own_arithmetic())
+    def assemble(self, shots: list[int], points: list[Point]) -> Result:
+        header, request = self._program.header, one_shot(self._request, shots[0])
+        return assemble(header, self._truncation, request, points, own_arithmetic(), shots=shots)
 
     def _new_reader(self, shot_count: int) -> Reader:
         return Reader(self._read_program, replace(self._sorted_copy.own_request, shots=shot_count))

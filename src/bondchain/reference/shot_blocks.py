@@ -30,8 +30,8 @@ class EndedCompany(Struct):
         last = [replace(point, samples=[point.samples[at] for at in kept]) for point in self.points[-1:]]
         return replace(self, shots=[self.shots[at] for at in kept], points=self.points[:-1] + last)
 
-    def result(self, assemble: Callable[[int, list[Point]], Result]) -> Result:
-        result = assemble(self.shots[0], self.points)
+    def result(self, assemble: Callable[[list[int], list[Point]], Result]) -> Result:
+        result = assemble(self.shots, self.points)
         return replace(result, arithmetic=self.arithmetic) if self.arithmetic else result
 
 
@@ -70,8 +70,8 @@ class ShotBlock(Struct):
             heapq.heappush(self.waiting, shots)
         self.company = Company()
 
-    def branches(self, shots: range, assemble: Callable[[int, list[Point]], Result]) -> Branches:
-        """`assemble` makes a result from the number of a company's first shot, and its points."""
+    def branches(self, shots: range, assemble: Callable[[list[int], list[Point]], Result]) -> Branches:
+        """`assemble` makes a result from the numbers of a company's shots, and its points."""
         companies = [own for each in self.ended if (own := each.within(shots)).shots]
         if all(each.points for each in companies):
             companies.sort(key=lambda each: each.shots[0])

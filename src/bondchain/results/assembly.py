@@ -39,11 +39,13 @@ def assemble(
     arithmetic: str,
     timing: Timing | None = None,
     counts: Counts | None = None,
+    shots: Sequence[int] = (),
 ) -> Result:
     """The result as of the first final point, or else of the newest point that has observables.
 
     Points may come in any order. A field of `Result` or `Series` that has a namesake in `Point` or in the
     program's header is copied from there, so a new kind of reading needs nothing here.
+    If several shots of a dynamic program have this trajectory, `shots` has the number of each sample's.
     """
     header = header.longer if truncation.has_longer_step and header.longer else header
     points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
@@ -61,7 +63,7 @@ def assemble(
     _, measured_qubits = sources_at(last.layer, header.wiring, header.earlier_values)
     copied["set_bits"] = _bits_set_without_shots(header, last, measured_qubits)
     bits = classical_bits(last.samples, header.qubit_count, measured_qubits, last.bits)
-    bits = header.wiring.misread(bits, [request.trajectory, request.seed or 0])
+    bits = header.wiring.misread(bits, measured_qubits, request.seed or 0, shots or [request.trajectory])
     bits, measured_qubits = header.wiring.without_extra_bits(bits, measured_qubits)
     are_bits_samples = not (last.bits or header.wiring.set_bits or header.wiring.readout_errors)
     result = Result(
@@ -125,7 +127,7 @@ def empty_result(settings: Settings) -> Result:
 
 
 def result_of_list(members: Sequence[Result]) -> Result:
-    """It has the least fidelity of any member, and the warnings of the worst member that has any."""
+    """It has the members' least fidelity, and their `chief_warnings`. It meets a tolerance if all do."""
     worst = _worst(members)
     warned_count = sum(bool(member.warnings) for member in members)
     of_others = f" ({warned_count:,} members have warnings.)" if warned_count > 1 else ""
@@ -138,6 +140,7 @@ def result_of_list(members: Sequence[Result]) -> Result:
         return blake3(" ".join(map(attrgetter(name), members)).encode()).hexdigest()
 
     timing, counts = totals_of(members)
+    verdicts = {member.tolerance_met for member in members if member.tolerance}
     return replace(
         empty_result(replace(max(members, key=attrgetter("max_bond")).settings, request=Request())),
         warnings=[f"Member {number}: {text}{of_others}" for number, text in chief_warnings(members)],
@@ -154,6 +157,7 @@ def result_of_list(members: Sequence[Result]) -> Result:
         log_fidelity_estimate=min(member.log_fidelity_estimate for member in members),
         log_fidelity_pessimistic=least_faithful.log_fidelity_pessimistic,
         wiped_out=worst.wiped_out,
+        tolerance_met=False if False in verdicts else verdicts.pop() if len(verdicts) == 1 else None,
         reading="local" if all(member.reading == "local" for member in members) else "traversed",
         gate_index=total("gate_index"),
         state_digest=digest("state_digest"),
@@ -165,9 +169,15 @@ def _worst(members: Sequence[Result]) -> Result:
 
 
 def chief_warnings(members: Sequence[Result]) -> list[tuple[int, str]]:
-    """Those of the worst member, with its number. That of unused noise is added if another member has it."""
+    """Those of the worst member, with its number, and of the first that has missed its tolerance.
+
+    That of unused noise is added if another member has it.
+    """
     number = members.index(worst := _worst(members))
     numbers = dict.fromkeys(worst.warnings, number)
+    missed = [number for number, member in enumerate(members) if member.tolerance_met is False]
+    if missed and worst.tolerance_met is not False:
+        numbers |= {text: missed[0] for text in members[missed[0]].warnings if text not in numbers}
     for number, member in enumerate(members):
         if unused_noise.WARNING in member.warnings:
             numbers.setdefault(unused_noise.WARNING, number)
@@ -281,6 +291,7 @@ def _probes(header: Header, truncation: Truncation, point: Point, last_order: tu
         site_totals=point.site_totals,
         cuts=point.cuts,
         turns=header.turns if point.cuts else None,
+        repeated_turns=(header.repeated_turns or None) if point.cuts else None,
         other_order=None if order == last_order else order,
         readout_mismatch=point.readout_mismatch,
         reading=point.reading,

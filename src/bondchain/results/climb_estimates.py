@@ -9,7 +9,8 @@ estimate has four parts. A cut's *amplitude* is the root of the share of the wei
                                              has moved nearly as far as the cuts allow gets their worst
     stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
               threshold, each held against the same gate's (mps/cuts.py)
-    weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it
+    weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it;
+              or all those that one qubit gets, if that is more: a slow resonance adds them up
     heaviest  the amplitude of the heaviest state that was dropped, and up to eight times that for a distant
               string, by how small the steps are
 
@@ -24,7 +25,7 @@ A point of a series is judged as if the circuit ended there. So a limit that bin
 import math
 from collections import deque
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -73,7 +74,10 @@ class Cutting(NamedTuple):
         if not threshold:
             return cls(0.0, result.max_bond, result.max_bond, 1.0, result.truncation_error**0.5, path, 0.0)
         cuts = unpack_cuts(last.cuts)
-        widest = int(cuts["widest"].max(initial=max(result.plain_bond_dimensions, default=1)))
+        # A bond of a start state that gets no gate is the same in every rung, and says nothing of any.
+        has_had_gate = unpack_cuts(result.probes[-1].cuts)["widest"] > 0
+        at_the_end = max(compress(result.plain_bond_dimensions, has_had_gate), default=1)
+        widest = int(cuts["widest"].max(initial=at_the_end))
         at_cap, of_all, work_s = (math.fsum(cuts[name].flat) for name in ("at_cap", "by_layer", "work_s"))
         largest = float(cuts["largest"].max(initial=0))
         return cls(threshold, result.max_bond, widest, at_cap / (of_all or 1), largest, path, work_s)
@@ -148,6 +152,7 @@ class _Shared(NamedTuple):
     largest: Array
     heaviest: Array
     turns: Sequence[float] | None  # None if any weak pair may be there.
+    repeated_turns: Sequence[float] | None  # None if any weak gate may repeat beneath the cuts of others.
 
 
 def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
@@ -201,7 +206,9 @@ def _lower_by_rule(
             stalled = np.minimum(cones.largest(seen.stalled), path)
             # A cut from which no gate leads here still takes its weight from all that it is correlated with.
             far_weight = max(seen.stalled.max(), seen.heaviest.max()) ** 2
-            by_term = 2 * (stalled + far_weight) + _weak_turns(seen.turns, cones.largest(seen.largest))
+            largest = cones.largest(seen.largest)
+            repeated = np.minimum(_repeated_turns(seen.repeated_turns, largest), 2 * cones.path)
+            by_term = 2 * (stalled + far_weight) + np.maximum(_weak_turns(seen.turns, largest), repeated)
             shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
             is_far = terms.largest(terms.last - terms.first > SEEN_SPAN) > 0
             heaviest = terms.largest(cones.largest(seen.heaviest))
@@ -244,16 +251,18 @@ def _shared_losses(middle: Result, fine: Result, points: Sequence[int]) -> Itera
         by_threshold = math.sqrt(cutting.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
         heaviest = np.maximum(cuts["heaviest_at_cap"], by_threshold)
         turns = None if site_total(probes, "inherited_amplitude").any() else probes.turns
+        # Without the gates' angles, only cuts that have their sums to themselves show all that has stalled.
+        repeated = probes.repeated_turns or probes.turns or (() if stop - first <= PERIOD else None)
         for layer in range(first, min(stop, first + PERIOD)):
             while waiting and waiting[0] == layer and stop - first <= PERIOD:  # Or layers share their sums.
                 waiting.popleft()
-                yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns)
+                yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns, repeated)
             paths = spread(paths, 1) + stalled[:, layer % PERIOD]
             so_far = np.maximum(so_far, own[:, layer % PERIOD])
         so_far = cuts["largest"].astype(float)
         while waiting and waiting[0] <= stop:
             waiting.popleft()
-            yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns)
+            yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns, repeated)
 
 
 def _repeats(by_octave: Sequence[float] | None) -> float:
@@ -270,3 +279,15 @@ def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array
     least_angles, sums = np.exp2(np.arange(1.0 - len(by_octave), 1)), np.cumsum([0, *by_octave[::-1]])
     hidden = sums[np.searchsorted(least_angles, HIDDEN_PER_CUT * largest_cuts)]
     return np.asarray(np.minimum(hidden, 2 * largest_cuts))
+
+
+def _repeated_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:
+    """What one qubit can have lost of its weak gates. A cut of weight ε takes about 2ε/θ² of an angle θ."""
+    if by_octave is None:
+        return np.full(largest_cuts.shape, np.inf)
+    lost = np.zeros(largest_cuts.shape)
+    for octave in np.flatnonzero(by_octave).tolist():
+        cuts_per_angle = largest_cuts * 2.0**octave
+        can_hide = HIDDEN_PER_CUT * cuts_per_angle > 1
+        lost += by_octave[octave] * np.minimum(2 * cuts_per_angle**2, 1) * can_hide
+    return lost

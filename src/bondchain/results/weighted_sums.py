@@ -7,6 +7,9 @@ estimate is a share of the sum of theirs. It is the larger of two:
     losses   the root of the same quotient of the weights that were discarded near the value. A step can be
              small by accident, and so need not show an error.
 
+Neither sees the sign of what every rung drops. Of a weak gate at +g and at -g the runs lose the same weight,
+and yet those errors add up in the difference. So what the cuts can have taken of weak gates never cancels.
+
 A bar takes no cancellation for granted. journal/readout/sums.md has the measurements.
 """
 
@@ -14,13 +17,13 @@ import warnings
 from collections.abc import Iterable, Sequence
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
-from bondchain.results.climb_estimates import LEAST_RATIO
+from bondchain.results.climb_estimates import HIDDEN_PER_CUT, LEAST_RATIO
 from bondchain.results.error_bars import smaller_cap
 from bondchain.results.evidence import ROUNDING, Terms
 from bondchain.results.fields import Floats, Values, errors_in_order
@@ -28,6 +31,9 @@ from bondchain.results.losses import Nearby
 from bondchain.results.result import Result, Series
 
 ADDING_SHARE = 0.7  # Two errors are seldom both at their estimates. But many may all have one sign.
+# A gate is weak if its angle is small, and is either far below that of most gates or can hide in a cut.
+LARGEST_WEAK_ANGLE, WEAK_PER_USUAL = 1 / 16, 1 / 4
+LOST_PER_WEIGHT = 4  # Cuts of weight ε take up to so many times ε/θ of what gates of angle θ have done.
 READ_DIFFERENTLY = (
     "Some of these results were read locally and others traversed, so their errors do not cancel. For a "
     "better sum, run them all with exact_readout=True."
@@ -39,7 +45,7 @@ class WeightedSum(Struct, frozen=True, eq=False):
 
     values: Values  # One for each observable.
     estimated_errors: Floats  # NaN unless every result has had two caps.
-    errors: Floats  # The error bars or standard errors, added by the size of the weights.
+    errors: Floats  # The `errors` of the results, added by the size of the weights.
     series: "WeightedSum | None" = None  # The same as [point, observable], if every result has a series.
 
 
@@ -59,15 +65,21 @@ def weighted_sum(results: Iterable[Result], weights: ArrayLike) -> WeightedSum:
     if len({each.reading for each in results}) > 1:
         warnings.warn(READ_DIFFERENTLY, stacklevel=2)
     partners, unshared = list(map(_partner, results)), _unshared_losses(results, factors)
+    of_weak_gates = _lost_of_weak_gates(results, factors)
     over_time = None
-    if len(series := [each.series for each in results if each.series]) == len(results):
+    series = [each.series for each in results if each.series]
+    if len(series) == len(results) and _are_at_equal_times(results):  # Ground states are cooled each its way.
         smaller = [each.series or own for each, own in zip(partners, series, strict=True)]
-        over_time = _added(series, smaller, factors, unshared)
-    return replace(_added(results, partners, factors, unshared), series=over_time)
+        over_time = _added(series, smaller, factors, unshared, of_weak_gates)
+    return replace(_added(results, partners, factors, unshared, of_weak_gates), series=over_time)
 
 
 def _added(
-    read: Sequence[Result | Series], partners: Sequence[Result | Series], factors: Array, unshared: Array
+    read: Sequence[Result | Series],
+    partners: Sequence[Result | Series],
+    factors: Array,
+    unshared: Array,
+    of_weak_gates: Array,
 ) -> WeightedSum:
     def weighted(arrays: Iterable[Array]) -> Array:
         return np.array([factor * each for factor, each in zip(factors, arrays, strict=True)])
@@ -80,7 +92,7 @@ def _added(
     floor = ROUNDING * abs(values).sum(axis=0)
     return WeightedSum(
         values.sum(axis=0),
-        np.minimum(share * together + floor, estimates.sum(axis=0)),
+        np.minimum(share * together + of_weak_gates + floor, estimates.sum(axis=0)),
         abs(weighted(each.errors for each in read)).sum(axis=0),
     )
 
@@ -124,6 +136,30 @@ def _unshared_losses(results: Sequence[Result], factors: Array) -> Array:
     return errors_in_order(request, first.observables, by_name).clip(max=1)
 
 
+def _lost_of_weak_gates(results: Sequence[Result], factors: Array) -> Array:
+    """By observable. Any weak pair may be in a start state, and in a circuit whose gates were not noted."""
+    if len({each.start_digest for each in results}) > 1 or any(each.pair_turns is UNSET for each in results):
+        return np.full(1, np.inf)
+    lost = abs(factors) @ np.array(list(map(_weak_loss, results)))
+    first, request = results[0], replace(results[0].settings.request, correlations=())
+    parts = list(Terms(request, first).parts())
+    scales = np.concatenate([terms.scale for terms in parts])
+    by_name = dict(zip(parts[0].quantities.observables, lost * scales, strict=True))
+    return errors_in_order(request, first.observables, by_name)
+
+
+def _weak_loss(result: Result) -> float:
+    """How far that can have moved a Pauli string."""
+    if not result.pair_turns:
+        return 0.0
+    turns, weight = np.array(result.pair_turns), max(result.discarded_weights, default=0.0)
+    angles = np.exp2(-np.arange(len(turns)))
+    limit = min(
+        LARGEST_WEAK_ANGLE, max(WEAK_PER_USUAL * angles[turns.argmax()], HIDDEN_PER_CUT * weight**0.5)
+    )
+    return float(np.minimum(turns, LOST_PER_WEIGHT * weight / angles)[angles < limit].sum())
+
+
 def _checked_weights(weights: ArrayLike, count: int) -> Array:
     factors = np.asarray(weights)
     are_real = factors.dtype.kind in "iuf" and np.isfinite(factors).all()
@@ -145,3 +181,11 @@ def _check_alike(results: Sequence[Result]) -> None:
         )
     if len({len(each.series) for each in results if each.series}) > 1:
         raise BadInput("the series of these results differ in length.", "read each run at as many points.")
+    if not _are_at_equal_times([each for each in results if each.energy is None]):
+        raise BadInput("the series of these results are at different times.", "give each run the same times.")
+
+
+def _are_at_equal_times(results: Sequence[Result]) -> bool:
+    """Only the series of a Hamiltonian has any."""
+    times = [each.series.times for each in results if each.series and len(each.series.times)]
+    return all(np.allclose(each, times[0], rtol=ROUNDING, atol=0) for each in times)

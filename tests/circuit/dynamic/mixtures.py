@@ -63,11 +63,31 @@ def of_program(program, most=300, samples=True):
         found[bits] += np.prod(chances) * np.outer(state.T, state.T.conj())
     for bit, qubit in enumerate(header.wiring.measured_qubits):
         found = found if qubit < 0 or not samples else measured(found, qubit, bit)
+    found = _misread(found, header.wiring) if samples else found
     own = defaultdict(float)
     for bits, rho in found.items():
         (shown,), _ = header.wiring.without_extra_bits(np.array([bits], int), header.wiring.measured_qubits)
         own[tuple(shown.tolist())] += rho
     return own
+
+
+def _misread(mixture, wiring):
+    """The bits that one error strikes are copies of each other, and flip together."""
+    each_its_own = [[place] for place in enumerate(wiring.measured_qubits)]
+    for chances, struck in zip(
+        wiring.readout_errors or (), wiring.misread_bits or each_its_own, strict=False
+    ):
+        places, found = (
+            [bit for bit, qubit in struck if wiring.measured_qubits[bit] == qubit],
+            defaultdict(float),
+        )
+        for bits, rho in mixture.items():
+            assert len({bits[place] for place in places}) <= 1
+            chance = chances[bits[places[0]]] if places else 0
+            found[bits] += (1 - chance) * rho
+            found[tuple(bit ^ (place in places) for place, bit in enumerate(bits))] += chance * rho
+        mixture = {bits: rho for bits, rho in found.items() if rho.trace().real > 1e-15}
+    return mixture
 
 
 def of_circuit(circuit, noise=None):

@@ -1,13 +1,17 @@
-"""Readout errors alone leave a circuit unitary. One state is sampled, and the bits are misread."""
+"""Readout errors alone leave a circuit unitary. One state is sampled, and the bits are misread.
+
+Beside other noise too, they leave a final measurement final.
+"""
 
 import io
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3
 from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Statevector
-from qiskit_aer.noise import NoiseModel, ReadoutError
+from qiskit_aer.noise import NoiseModel, ReadoutError, depolarizing_error
 from scipy.stats import chisquare
 
 import bondchain
@@ -17,6 +21,8 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.precompiled import copy_program
 from bondchain.errors import Corrupt
 from bondchain.primitives import Sampler
+from tests.circuit.dynamic.mixtures import assert_same_mixture
+from tests.circuit.programs import compiled
 
 SHOTS = 20_000
 MISREADINGS = {0: (0.1, 0.3), 2: (0.0, 1.0), 3: (0.25, 0.05)}  # Qubit 1 is read rightly.
@@ -103,3 +109,78 @@ def test_a_program_is_refused_if_its_readout_errors_are_no_chances(monkeypatch):
         )
         with pytest.raises(Corrupt):
             copy_program(program_of(circuit, options), io.BytesIO())
+
+
+def with_gate_noise(made, chance=0.05):
+    made.add_all_qubit_quantum_error(depolarizing_error(chance, 2), "cx")
+    return made
+
+
+def bell_pairs():
+    circuit = QuantumCircuit(4, 5)
+    circuit.h([0, 2])
+    circuit.cx([0, 2], [1, 3])
+    return circuit
+
+
+@pytest.mark.parametrize("options", [{"shots": 300, "seed": 2}, {"seed": 2}, {"method": "density"}])
+@pytest.mark.parametrize("where", ["in the model", "in the circuit"])
+@pytest.mark.filterwarnings("ignore:The circuit measures")
+def test_observables_are_the_same_with_and_without_the_error_of_a_final_measurement(options, where):
+    clean = bell_pairs()
+    clean.measure(range(4), range(4))
+    misread, errors = clean.copy(), model() if where == "in the model" else NoiseModel()
+    if where == "in the circuit":
+        misread.append(ReadoutError([[0.2, 0.8], [0.9, 0.1]]), [], [0])
+    without, found = (
+        bondchain.run(
+            circuit, 8, ["X0 X1", "Y2 Y3"], noise_model=with_gate_noise(own), progress=False, **options
+        )
+        for circuit, own in ((clean, NoiseModel()), (misread, errors))
+    )
+    assert found.observables == without.observables and abs(found.values).min() > 0.85
+    assert found.plain_samples == without.plain_samples
+
+
+def test_each_trajectory_is_misread_by_its_own_number_whichever_shots_share_it():
+    circuit, chances = measured_circuit(1)
+    circuit.compose(bell_pairs().compose(bell_pairs().inverse()), front=True, inplace=True)
+    options = {"noise_model": with_gate_noise(model(), 1e-9), "seed": 3, "progress": False}
+    job = bondchain.run(circuit, 8, shots=SHOTS, **options)
+    assert job.trajectory_count == SHOTS
+    assert_drawn_from(job.classical_bits, chances)
+    alone = [bondchain.run(circuit, 8, shots=1, trajectory=shot, **options) for shot in range(12)]
+    assert np.array_equal([each.classical_bits[0] for each in alone], job.classical_bits[:12])
+    assert np.array_equal(
+        bondchain.run(circuit, 8, shots=300, nodes=2, **options).classical_bits, job.classical_bits[:300]
+    )
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_copies_and_conditions_of_misread_bits_have_the_exact_chances(seed):
+    rng, circuit, errors = np.random.default_rng(seed), QuantumCircuit(3, 3), NoiseModel()
+    errors.add_all_qubit_readout_error([[0.9, 0.1], [0.3, 0.7]] if seed % 3 else [[0.2, 0.8], [1, 0]])
+    circuit.ry(1, range(3)), circuit.cx(0, 1), circuit.measure(2, 2)
+    for _ in range(4):
+        first, second = rng.choice(3, 2, replace=False).tolist()
+        with circuit.if_test((2, 1)) if not rng.integers(3) else nullcontext():
+            if rng.integers(2):
+                circuit.measure(first % 2, second)
+            else:
+                circuit.store(circuit.clbits[first], circuit.clbits[second])
+    assert_same_mixture(compiled(circuit, noise=as_json(errors)), circuit, errors)
+
+
+def test_copies_are_misread_together_and_a_later_error_strikes_only_its_own():
+    circuit = QuantumCircuit(1, 3)
+    circuit.measure(0, 0)
+    for copy in circuit.clbits[1:]:
+        circuit.store(copy, circuit.clbits[0])
+    circuit.append(ReadoutError([[0, 1], [1, 0]]), [], [2])
+    result = bondchain.run(circuit, 2, shots=200, seed=1, noise_model=model(), progress=False)
+    assert set(result.outcomes) == {"100", "011"}
+
+
+def test_a_sample_of_one_state_is_not_taken_for_a_trajectory():
+    with pytest.raises(bondchain.BadInput, match="samples of one state"):
+        bondchain.run(measured_circuit(1)[0], 8, shots=1, trajectory=3, noise_model=model(), progress=False)

@@ -76,7 +76,7 @@ class Memory:
     def __init__(self) -> None:
         self.bits: dict[Cell, int] = {}
         self.constants = {NEVER_WRITTEN: 0}  # The bits whose values are known beforehand.
-        self.sampled_qubits: dict[int, int] = {}  # By the bit of a measurement that is known to be final.
+        self.sampled_bits: set[int] = set()  # Those of the measurements that are known to be final.
         self.surely_written: list[set[Cell]] = [set()]  # In the circuit, and in each open branch.
         self.read_first: set[Cell] = set()  # Those that may have been read before they were written.
         self.guard: Expression = 1  # The condition on all that is added now.
@@ -100,13 +100,10 @@ class Memory:
     def cells_in(self, value: Expression) -> list[Cell]:
         return [self._holders[bit] for bit in bits_in(value)]
 
-    def sampled_qubit(self, cell: Cell) -> int | None:
-        return self.sampled_qubits.get(self.bits.get(cell, NEVER_WRITTEN))
-
     def register_of(self, cells: list[Cell]) -> Expression:
         """As the program's events see them. A sample is drawn only after those, so to them it is 0."""
         bits = (self.bits.get(cell, NEVER_WRITTEN) for cell in cells)
-        return register(tuple(NEVER_WRITTEN if bit in self.sampled_qubits else bit for bit in bits))
+        return register(tuple(NEVER_WRITTEN if bit in self.sampled_bits else bit for bit in bits))
 
     def value_of(self, cells: list[Cell]) -> Expression:
         """The same, but as a number if they are all known."""

@@ -64,6 +64,7 @@ def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
     joined, events, repeats = collector.finish()
     wiring = wiring_of(circuit, collector, converter.options)
     wiring = wiring.with_extra_bits(collector.cells.overwritten_bits, collector.qubit_of_bit)
+    wiring = collector.cells.with_readout_errors(wiring)
     wiring = replace(wiring, named_registers=_named_registers(circuit) or UNSET)
     if not converter.options.starts_from_zero:
         read_first = sorted(cell for cell in collector.cells.memory.read_first if isinstance(cell, int))

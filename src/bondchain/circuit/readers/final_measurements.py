@@ -1,6 +1,7 @@
 """Find the measurements that are final: nothing later acts on the qubit, or reads the outcome.
 
-Only conditions and formulas read an outcome. A copy merely hands it on, as `return` does.
+Only conditions and formulas read an outcome. A copy merely hands it on, as `return` does, and so
+does a readout error.
 """
 
 from collections import ChainMap, defaultdict

@@ -3,6 +3,7 @@
 A final measurement is only sampled, so no event may depend on it. To copy its outcome, the qubit is sampled
 into the other cell as well. If a cell holds a sample only under some condition, that condition is kept in a
 *flag*. For one of the circuit's bits, the flag and the sample are its two *extra bits* (mps/wiring.py).
+A readout error leaves a measurement final: the sample is misread after it has been drawn.
 
 Which measurements are final is known only at the end. So a circuit that needs any of this is read twice.
 """
@@ -13,22 +14,33 @@ from contextlib import contextmanager
 from itertools import count
 from typing import NamedTuple
 
-from bondchain.circuit.dynamic.events import bits_in
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from bondchain.circuit.dynamic.events import NEVER_WRITTEN, bits_in
 from bondchain.circuit.dynamic.noise import Readout
 from bondchain.circuit.operations import NONE
 from bondchain.circuit.readers.classical import Cell, Memory, both, digit, either, formula, negated
 from bondchain.circuit.readers.final_measurements import FinalitySearch, Measurement
 from bondchain.mps.dynamic.expressions import Expression, Register
 from bondchain.mps.dynamic.recipes import Action
+from bondchain.mps.wiring import Wiring
 
 _SURELY_ZERO, _SURELY_ONE = (1.0, 0.0), (0.0, 1.0)  # The chances of a bit that is cleared, or set.
+
+
+class _Sample(NamedTuple):
+    """What a final measurement has left in a cell."""
+
+    qubit: int
+    errors: tuple[int, ...] = ()  # The numbers of the readout errors that it has met. Copies share those.
 
 
 class _Content(NamedTuple):
     """What a cell is given."""
 
     value: Expression = 0  # Unless it is a sample.
-    samples: Mapping[int, Expression] = {}  # By qubit: the condition on which it is that qubit's sample.
+    samples: Mapping[_Sample, Expression] = {}  # For each, the condition on which it is that sample.
     outcomes: Set[Measurement] = frozenset()  # For the search.
 
 
@@ -49,7 +61,10 @@ class CellWriter:
         self.writes: list[tuple[int, int]] = []  # Each event that gives one of the circuit's bits a value.
         self.last_measurements: dict[int, list[int]] = defaultdict(list)  # Of each qubit, by event.
         self.outcome_bits: dict[Measurement, int] = {}  # Of those that are not known to be final.
-        self._flags_on: dict[Cell, list[tuple[Cell, int]]] = defaultdict(list)  # Each with its qubit.
+        self._flags_on: dict[Cell, list[tuple[Cell, _Sample]]] = defaultdict(list)
+        self._samples: dict[int, _Sample] = {}  # By the program's bit that stands for it.
+        self._readouts: list[Readout] = []  # The errors of samples.
+        self._errors_of: dict[tuple[int, int], tuple[int, ...]] = {}  # By a bit, and the qubit that it holds.
         self._new_bits, self._last_event = count(), NONE
 
     @property
@@ -82,21 +97,36 @@ class CellWriter:
 
     def measure(self, qubit: int, cell: Cell, readout: Readout | None) -> None:
         if (measurement := self.search.measure(qubit)) in self._finals:
-            self._assign(cell, _Content(0, {qubit: 1}, {measurement}))
+            sample = self._misread_sample(_Sample(qubit), readout) if readout else _Sample(qubit)
+            self._assign(cell, _Content(0, {sample: 1}, {measurement}))
             return
         self.search.hold(cell, {measurement})
         self._lower_flags(cell)
         self.outcome_bits[measurement] = outcome = self._new_outcome(qubit)
         if readout:
-            self._misread(cell, Register((outcome,)), readout)
+            self._write(cell, self._misread(Register((outcome,)), readout))
         elif self.guard == 1:
             self._hold(cell, outcome)
         else:
             self._write(cell, Register((outcome,)))
 
     def add_readout_error(self, cell: Cell, readout: Readout) -> None:
-        self._lower_flags(cell)
-        self._misread(cell, self.memory.register_of([cell]), readout)
+        outcomes = self.search.held_by(cell)
+        held = self._samples_in(cell, outcomes)
+        samples = {self._misread_sample(sample, readout): condition for sample, condition in held.items()}
+        value = 0 if 1 in held.values() else self._misread(self.memory.register_of([cell]), readout)
+        self._assign(cell, _Content(value, samples, outcomes))
+
+    def with_readout_errors(self, wiring: Wiring) -> Wiring:
+        """Those of the samples that reach one of the circuit's bits."""
+        struck: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        for bit_and_qubit, errors in self._errors_of.items():
+            for number in errors:
+                struck[number].append(bit_and_qubit)
+        numbers = sorted(struck)
+        chances = tuple((self._readouts[each][0][1], self._readouts[each][1][0]) for each in numbers)
+        bits = tuple(tuple(struck[each]) for each in numbers)
+        return replace(wiring, readout_errors=chances or UNSET, misread_bits=bits or UNSET)
 
     @contextmanager
     def _under(self, guard: Expression) -> Iterator[None]:
@@ -106,53 +136,63 @@ class CellWriter:
 
     def _assign(self, cell: Cell, content: _Content) -> None:
         self.search.hold(cell, content.outcomes)
-        sure_qubit = next((qubit for qubit, condition in content.samples.items() if condition == 1), None)
-        if sure_qubit is not None and self.guard == 1:
+        sure = next((sample for sample, condition in content.samples.items() if condition == 1), None)
+        if sure is not None and self.guard == 1:
             self._lower_flags(cell)
-            self._sample(sure_qubit, cell)
+            self._sample(sure, cell)
             return
-        if sure_qubit is None:
+        if sure is None:
             self._lower_flags(cell)
             self._write(cell, both(self.guard, content.value))
-        for qubit, condition in content.samples.items():
-            self._add_flag(cell, qubit, both(self.guard, condition))
+        for sample, condition in content.samples.items():
+            self._add_flag(cell, sample, both(self.guard, condition))
 
     # Samples
 
-    def _sample(self, qubit: int, cell: Cell) -> None:
-        self._hold(cell, outcome := self._new_outcome(qubit))
-        self.memory.sampled_qubits[outcome] = qubit
+    def _sample(self, sample: _Sample, cell: Cell) -> None:
+        self._hold(cell, outcome := self._new_outcome(sample.qubit))
+        self._samples[outcome] = sample
+        self.memory.sampled_bits.add(outcome)
+        if isinstance(cell, int):
+            self._errors_of[cell, sample.qubit] = sample.errors
 
-    def _samples_in(self, cell: Cell, outcomes: Set[Measurement] | None = None) -> dict[int, Expression]:
+    def _misread_sample(self, sample: _Sample, readout: Readout) -> _Sample:
+        self._readouts.append(readout)
+        return _Sample(sample.qubit, (*sample.errors, len(self._readouts) - 1))
+
+    def _own_sample(self, cell: Cell) -> _Sample | None:
+        """The one that the cell holds under no flag."""
+        return self._samples.get(self.memory.bits.get(cell, NEVER_WRITTEN))
+
+    def _samples_in(self, cell: Cell, outcomes: Set[Measurement] | None = None) -> dict[_Sample, Expression]:
         """As in `_Content`. A later flag overrides an earlier one, but these conditions exclude each other.
 
         If it can hold only certain `outcomes` in this branch, all other qubits are left out.
         """
-        qubit = self.memory.sampled_qubit(cell)
-        layers = [] if qubit is None else [(None, qubit)]
+        layers = [] if (own := self._own_sample(cell)) is None else [(None, own)]
         qubits = None if outcomes is None else {each.qubit for each in outcomes}
-        found: dict[int, Expression] = {}
-        for flag, qubit in (*layers, *self._flags_on.get(cell, ())):
-            if qubits is None or qubit in qubits:
+        found: dict[_Sample, Expression] = {}
+        for flag, sample in (*layers, *self._flags_on.get(cell, ())):
+            if qubits is None or sample.qubit in qubits:
                 counts = 1 if flag is None else self.memory.value_of([flag])
                 found = {other: both(condition, negated(counts)) for other, condition in found.items()}
-                found[qubit] = either(found.get(qubit, 0), counts)
-        return {qubit: condition for qubit, condition in found.items() if condition != 0}
+                found[sample] = either(found.get(sample, 0), counts)
+        return {sample: condition for sample, condition in found.items() if condition != 0}
 
-    def _add_flag(self, cell: Cell, qubit: int, condition: Expression) -> None:
+    def _add_flag(self, cell: Cell, sample: _Sample, condition: Expression) -> None:
         flag = self.bit_count if isinstance(cell, int) else object()
-        self._flags_on[cell].append((flag, qubit))
+        self._flags_on[cell].append((flag, sample))
         with self._under(1):
             self._write(flag, condition)
             if isinstance(cell, int):
-                self._sample(qubit, self.bit_count + 1)
+                self._sample(sample, self.bit_count + 1)
                 self.overwritten_bits.append(cell)
                 self.bit_count += 2
 
     def _lower_flags(self, cell: Cell) -> None:
         """The cell is about to be written, so its samples no longer count if the guard is true."""
-        if self.guard != 1 and (qubit := self.memory.sampled_qubit(cell)) is not None:
-            self._add_flag(cell, qubit, self._samples_in(cell).get(qubit, 0))
+        if self.guard != 1 and (sample := self._own_sample(cell)) is not None:
+            self._add_flag(cell, sample, self._samples_in(cell).get(sample, 0))
             with self._under(1):
                 self._write(cell, 0)
         for flag, _ in self._flags_on.get(cell, ()):
@@ -170,12 +210,11 @@ class CellWriter:
             self.last_measurements[qubit].append(self._last_event)
         return outcome
 
-    def _misread(self, cell: Cell, value: Expression, readout: Readout) -> None:
-        """Record a bit with this value."""
-        self.search.read([cell])
+    def _misread(self, value: Expression, readout: Readout) -> Expression:
+        """What is recorded of a bit with this value. Like a copy, that only hands an outcome on."""
         cases = zip(readout, (negated(value), value), strict=True)
         tosses = [self._toss(chances, both(self.guard, case), value) for chances, case in cases]
-        self._write(cell, formula("|", *tosses))
+        return formula("|", *tosses)
 
     def _write(self, cell: Cell, value: Expression) -> None:
         """If the guard is false, the cell keeps what it holds, and the value must then be 0."""
