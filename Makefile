@@ -203,6 +203,7 @@ calibration: dev  ## Score error bars and estimates against exact answers, and t
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.climbs --seeds 6
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.readings
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.sums
+	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.responses
 
 # The groups of benchmarks/cases.py that need only this host, and then the benchmarks that have scripts of their own.
 ROWS ?= small large steps shapes hot readings whole balancing gates recovery leader queue

@@ -40,4 +40,5 @@ def cut_errors(
 ) -> dict[str, Array]:
     """How far truncation can have moved each of these means. The fidelity may be that of several points."""
     jumps, distance = squared_jumps(texts, qubit_count, True), np.sqrt(-np.expm1(log_fidelity) + 0.0)
-    return {name: math.sqrt(jumps[name][0]) * jumps[name][1] * distance for name in names}
+    found = ((name, *jumps.get(name, (math.nan, 1.0))) for name in names)  # A bare series has no request.
+    return {name: math.sqrt(square) * unit * distance for name, square, unit in found}

@@ -8,7 +8,7 @@ As in Aer, noise comes after each operation that the model names (noise_places.p
 """
 
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterator, Mapping, Set
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence, Set
 from itertools import compress
 from typing import Any
 
@@ -110,6 +110,17 @@ def _ends_with_measure_all(circuit: QuantumCircuit) -> bool:
     return False
 
 
+def _closing_count(circuit: QuantumCircuit) -> int:
+    """How many of its last instructions are barriers, or measurements of different qubits."""
+    measured = set[qk.Qubit]()
+    for count, item in enumerate(reversed(circuit.data)):
+        if isinstance(item.operation, qk.Measure) and measured.isdisjoint(item.qubits):
+            measured.update(item.qubits)
+        elif not isinstance(item.operation, qk.Barrier):
+            return count
+    return len(circuit.data)
+
+
 def _has_branch_for_the_rest(operation: Any) -> bool:
     if isinstance(operation, qk.IfElseOp):
         return len(operation.blocks) == 2
@@ -145,7 +156,16 @@ class _EventCollector(CallCollector):
         self._ends_with_measure_all = _ends_with_measure_all(circuit)
         self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
         self._channel_numbers: dict[int, tuple[int, ...]] = {}  # Of their matrices, by the id of any channel.
+        # The measurements that close a circuit are final. Knowing that spares most a second reading.
+        self._depth, self._items_before_closing = 0, len(circuit.data) - _closing_count(circuit)
         self.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+
+    def add(
+        self, circuit: QuantumCircuit, wires: Sequence[int], bits: Sequence[int] = (), repeats: int = 1
+    ) -> None:
+        self._depth += 1
+        super().add(circuit, wires, bits, repeats)
+        self._depth -= 1
 
     @property
     def _guard(self) -> Expression:
@@ -154,7 +174,9 @@ class _EventCollector(CallCollector):
     def finals_for_a_second_reading(self) -> set[Measurement]:
         """None is needed if no event depends on a final measurement, as a copy of its outcome would."""
         finals = self.cells.search.finals()
-        return finals if any(self.cells.outcome_bits[each] in self._read_bits for each in finals) else set()
+        return (
+            finals if any(self.cells.outcome_bits.get(each) in self._read_bits for each in finals) else set()
+        )
 
     def unused_noise(self) -> UnusedNoise | None:
         model = self._noise
@@ -247,6 +269,7 @@ class _EventCollector(CallCollector):
     def _add_item(
         self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
     ) -> None:
+        self._items_before_closing -= self._depth == 1
         operation = None if item.is_standard_gate() else item.operation
         bits = [bit_of[bit] for bit in item.clbits]
         if isinstance(operation, qk.IfElseOp | qk.SwitchCaseOp):
@@ -411,7 +434,8 @@ class _EventCollector(CallCollector):
                 self._just_reset.add(qubit)
 
     def _measure_one(self, qubit: int, bit: int) -> None:
-        self.cells.measure(qubit, bit, readout := self._noise.readout(qubit))
+        readout = self._noise.readout(qubit)
+        self.cells.measure(qubit, bit, readout, is_final=self._items_before_closing < 0)
         self._has_readout_error |= readout is not None
 
     def _add_event(self, action: Action, qubits: list[int]) -> None:

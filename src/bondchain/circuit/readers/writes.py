@@ -95,8 +95,9 @@ class CellWriter:
         for cell, content in zip(cells, contents, strict=True):
             self._assign(cell, content)
 
-    def measure(self, qubit: int, cell: Cell, readout: Readout | None) -> None:
-        if (measurement := self.search.measure(qubit)) in self._finals:
+    def measure(self, qubit: int, cell: Cell, readout: Readout | None, is_final: bool) -> None:
+        """`is_final` may say so before any search has."""
+        if (measurement := self.search.measure(qubit)) in self._finals or is_final:
             sample = self._misread_sample(_Sample(qubit), readout) if readout else _Sample(qubit)
             self._assign(cell, _Content(0, {sample: 1}, {measurement}))
             return
