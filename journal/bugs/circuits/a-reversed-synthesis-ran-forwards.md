@@ -10,7 +10,7 @@
 
 **Test.** `test_a_reversed_synthesis_runs_backwards_as_in_qiskit`, in `tests/circuit/readers/gates/test_definitions.py`.
 
-**Cost.** None. A gate that is renamed after it was reversed still goes by its numbers. To compare definitions instead would take a synthesis by Qiskit for each such gate.
+**Cost.** None. A gate that was renamed afterwards [still went by its numbers](a-renamed-reversed-gate-ran-forwards.md).
 
 **What failed on the way.** The first fix missed a controlled `StatePreparation` on fresh qubits, which went by its base gate.
 

@@ -1,0 +1,26 @@
+# A weighted sum cancelled a loss that adds up
+
+**How it showed.** The run at +g less the run at -g, across a weak link: all 9 values were outside their estimates, by up to 102 times.
+
+**Found by.** A test of the numerics of circuits, by a model.
+
+**Cause.** The share of the errors that is left in a sum went by steps and by discarded weights. Both are even in g. What every rung drops of the link is odd, and adds up.
+
+**Fix.** Nothing in two results tells +g and -g from two equal runs, so the compiler must say which gates are weak. Each ladder's result now has `pair_turns`: the angles of its fused gates on two qubits, by octaves.
+Cuts of weight ε can take 4ε/θ of what gates of angle θ have done, and at most all of it. That part never cancels. A weak field is fused into its neighbours, so a signal less its vacuum keeps its narrow estimates.
+Where the angles are not known, as in older results or for different start states, nothing cancels.
+
+`python -m benchmarks.calibration.responses`, on other seeds than those that chose the rule. Each cell has the share covered, the median estimate ÷ error and the worst miss.
+
+| Family | Before | After |
+|---|---|---|
+RESPONSES
+
+**What we did not take.** Bonds on which both rungs lose alike would need no new field, but a ring's link, or one that is closed later, shares its bond with cuts that shrink.
+With only the gates that a cut can hide, a link of 1e-2 missed by 2 times. With gates of any angle, the median of a kick rose from 170 to 7,600.
+
+**Test.** `test_what_all_rungs_drop_of_a_weak_link_adds_up_in_a_linear_response`, in `tests/results/test_weighted_sums.py`.
+
+**Cost.** A new key of a ladder's result, and about 3 ms to compile a small ladder. The estimates of a ring's response are several times wider.
+
+**Left as it is.** A weak term on three or more qubits is written with strong gates, and so is not seen.
