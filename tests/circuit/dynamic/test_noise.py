@@ -365,5 +365,8 @@ def test_the_barrier_of_a_noisy_measure_all_repeats_no_point_and_changes_no_shot
     model.add_all_qubit_quantum_error(aer.depolarizing_error(0.1, 1), "reset" if is_in_readout else "measure")
     options = {"noise_model": model, "shots": 30, "seed": 1, "progress": False}
     read = bondchain.run(circuit, 4, "X0", at_barriers=True, **options)
-    np.testing.assert_allclose(read.series.values[:-1, 0], np.sin([0.4, 0.8, 1.2]))
+    # Noise before the measurements changes the state, and so adds a point. A readout error does neither.
+    np.testing.assert_allclose(
+        read.series.values[: None if is_in_readout else -1, 0], np.sin([0.4, 0.8, 1.2])
+    )
     assert np.array_equal(read.classical_bits, bondchain.run(circuit, 4, "X0", **options).classical_bits)
