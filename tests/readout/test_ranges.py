@@ -45,16 +45,28 @@ def test_only_a_value_outside_its_range_is_moved():
     assert ranges.clipped({"pair": 0.9, "singlet": -2.9}) == {"pair": 0.9, "singlet": -2.9}
 
 
-@pytest.mark.parametrize("options", [{}, {"light_cone": True}, {"at_barriers": True}, {"error_bars": True}])
-def test_no_probability_is_negative_after_hard_cuts(options):
-    circuit, count = QuantumCircuit(10), 10
-    circuit.x([4, 5])
+def melting_wall():
+    circuit = QuantumCircuit(10)
+    circuit.x(range(5))
     for _ in range(4):
-        for q in [*range(0, count - 1, 2), *range(1, count - 1, 2)]:
+        for q in [*range(0, 9, 2), *range(1, 9, 2)]:
             circuit.rxx(0.4, q, q + 1), circuit.ryy(0.4, q, q + 1), circuit.rzz(0.2, q, q + 1)
         circuit.barrier()
-    names = [f"n{q} n{q + d}" for d in (1, 2, 3) for q in range(count - d)]
-    names += ["n0 n1 + n1 n2", "0.25 - 0.25 Z7 - 0.25 Z8 + 0.25 Z7 Z8"]
-    result = bondchain.run(circuit, 3, names, progress=False, **options)
+    return circuit
+
+
+@pytest.mark.parametrize("options", [{}, {"light_cone": True}, {"at_barriers": True}, {"error_bars": True}])
+def test_no_probability_is_negative_after_hard_cuts(options):
+    names = [f"n{q} n{q + d}" for d in (1, 2, 3) for q in range(10 - d)]
+    names += ["n7 n8 + n8 n9", "0.25 - 0.25 Z7 - 0.25 Z8 + 0.25 Z7 Z8"]
+    result = bondchain.run(melting_wall(), 3, names, progress=False, **options)
     assert result.reading == "local" and result.truncation_error > 1e-4
     assert 0 <= (result.series or result).values.min() < 1e-3
+
+
+@pytest.mark.xfail(
+    reason="its range is as hard to find as a ground state", raises=AssertionError, strict=True
+)
+def test_a_long_sum_of_terms_that_do_not_commute_is_within_its_range():
+    energy = " + ".join(["n7 n8", *(f"1e-6 X{q} X{q + 1}" for q in range(9))])
+    assert bondchain.run(melting_wall(), 3, energy, progress=False).values[0] >= -9e-6

@@ -121,7 +121,7 @@ def test_each_point_is_that_of_the_state_vector(kind, seed):
 
 
 @pytest.mark.parametrize("kind", ["fans", "swaps", "weaving"])
-def test_so_is_it_on_a_cluster(kind):
+def test_each_point_of_a_cluster_is_that_of_the_state_vector(kind):
     names, exact = exact_series(steps := drawn_steps(kind, 0))
     np.testing.assert_allclose(run(joined(steps), names, nodes=2, threads=1).series.values, exact, atol=1e-8)
 

@@ -49,7 +49,7 @@ def test_a_kept_state_gives_the_bits_of_its_folder_and_is_never_fetched(
     there = run(more, cap, start_state=first.state.name.partition("-")[0], seed=1)
     here = bondchain.run(more, cap, start_state=tmp_path / "state", seed=1, progress=False)
     assert (there.state_digest, there.start_digest) == (here.state_digest, here.start_digest)
-    assert first.state.read().values == pytest.approx(first.values, abs=1e-4)
+    assert first.state.read(exact_readout=False).values == pytest.approx(first.values, abs=1e-4)
 
 
 def test_a_job_is_repeated_and_extended_after_the_first_run_is_deleted(cluster, tmp_path):

@@ -90,3 +90,10 @@ def test_caps_that_have_stopped_at_different_gates_are_printed_apart():
     assert small.gate_index < large.gate_index
     tables = {time: list(values) for time, values in printed_rows(describe(result))}
     assert tables == {small.gate_index: [1], large.gate_index: [8]}
+
+
+def test_caps_that_may_stop_early_are_compared_at_one_time_too(tmp_path):
+    whole = run(STEP_COUNT, CAPS, at_barriers=True, stop_below_fidelity=1e-6, dir=tmp_path / "run", nodes=1)
+    found = partial_result(tmp_path / "run", (4, 1, 3))
+    assert np.array_equal(found.series.errors, whole.series.errors[:1]) and not found.not_converged_from
+    assert {each.max_bond: len(each.series) for each in found.ahead} == {2: 4, 8: 3}

@@ -6,7 +6,7 @@
 
 **Cause.** Misreading a bit counted as reading it. So the measurement was not final, and was carried out.
 
-**Fix.** A readout error now hands an outcome on, as a copy does. A final measurement stays a sample, and the sample remembers the errors that it has met (`_Sample` in `circuit/readers/writes.py`).
+**Fix.** A readout error now hands an outcome on, as a copy does. A final measurement stays a sample, and the sample remembers the errors that it has met (`_Recorded` in `circuit/readers/writes.py`).
 The wiring lists each error with the bits that it strikes, so that copies flip together, and the result's assembly draws them. Each shot has its own stream, whichever shots share its trajectory.
 That also serves a `ReadoutError` that was appended to the circuit, and a measurement under a condition. The program's gates are those of the circuit without such errors, so with one seed the observables are equal to the bit.
 

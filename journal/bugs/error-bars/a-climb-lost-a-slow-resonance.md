@@ -17,7 +17,8 @@ A stored program has only the sums over all qubits, which are no smaller. A prog
 | `slow_resonance` of `benchmarks.calibration.climbs --dear`, 12 seeds: false claims | 2 of 18 | 0 of 16 |
 | ... median estimate ÷ error, and seconds in gates | 109, 22 | 2,286, 24 |
 | `power_law`, an everyday quench with weak far couplings, 16 seeds | 172, 4.8 | 172, 5.3 |
-ORDINARY
+| Eight everyday families, with ramps, disorder and a ring, 4 seeds each | medians of 14 to 382, 8.3 s | the same medians, 8.0 s |
+
 The seconds are of a busy machine.
 
 **What we did not take.** The sums over all qubits grow with the chain, so a ramp's first steps would have cost every long climb its worst case. The worst case for all circuits of over 960 layers would have cost deep circuits that have no weak gate.

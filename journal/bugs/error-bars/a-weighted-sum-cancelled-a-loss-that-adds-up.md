@@ -14,7 +14,13 @@ Where the angles are not known, as in older results or for different start state
 
 | Family | Before | After |
 |---|---|---|
-RESPONSES
+| ising link | 79.4%, 25, 195.28 | 100.0%, 64, 0.66 |
+| xxz link | 96.3%, 43, 30.53 | 99.0%, 57, 2.16 |
+| link that is closed late | 80.3%, 12, 75.88 | 99.1%, 55, 2.46 |
+| ring | 96.8%, 54, 16.31 | 100.0%, 409, 0.68 |
+| distant pair | 99.5%, 67, 3.88 | 100.0%, 336, 0.52 |
+| kick | 100.0%, 117, 0.10 | 100.0%, 117, 0.10 |
+| field | 100.0%, 117, 0.84 | 100.0%, 89, 0.84 |
 
 **What we did not take.** Bonds on which both rungs lose alike would need no new field, but a ring's link, or one that is closed later, shares its bond with cuts that shrink.
 With only the gates that a cut can hide, a link of 1e-2 missed by 2 times. With gates of any angle, the median of a kick rose from 170 to 7,600.
@@ -23,4 +29,4 @@ With only the gates that a cut can hide, a link of 1e-2 missed by 2 times. With 
 
 **Cost.** A new key of a ladder's result, and about 3 ms to compile a small ladder. The estimates of a ring's response are several times wider.
 
-**Left as it is.** A weak term on three or more qubits is written with strong gates, and so is not seen.
+**A wrong guess.** We expected a weak term on three or four qubits to be missed, as it is written with strong gates. But its innermost three fuse into a weak one, and its errors were within 0.2 estimates.

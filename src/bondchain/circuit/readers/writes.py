@@ -29,7 +29,7 @@ from bondchain.mps.wiring import Wiring
 _SURELY_ZERO, _SURELY_ONE = (1.0, 0.0), (0.0, 1.0)  # The chances of a bit that is cleared, or set.
 
 
-class _Sample(NamedTuple):
+class _Recorded(NamedTuple):
     """What a final measurement has left in a cell."""
 
     qubit: int
@@ -40,7 +40,7 @@ class _Content(NamedTuple):
     """What a cell is given."""
 
     value: Expression = 0  # Unless it is a sample.
-    samples: Mapping[_Sample, Expression] = {}  # For each, the condition on which it is that sample.
+    samples: Mapping[_Recorded, Expression] = {}  # For each, the condition on which it is that sample.
     outcomes: Set[Measurement] = frozenset()  # For the search.
 
 
@@ -61,8 +61,8 @@ class CellWriter:
         self.writes: list[tuple[int, int]] = []  # Each event that gives one of the circuit's bits a value.
         self.last_measurements: dict[int, list[int]] = defaultdict(list)  # Of each qubit, by event.
         self.outcome_bits: dict[Measurement, int] = {}  # Of those that are not known to be final.
-        self._flags_on: dict[Cell, list[tuple[Cell, _Sample]]] = defaultdict(list)
-        self._samples: dict[int, _Sample] = {}  # By the program's bit that stands for it.
+        self._flags_on: dict[Cell, list[tuple[Cell, _Recorded]]] = defaultdict(list)
+        self._samples: dict[int, _Recorded] = {}  # By the program's bit that stands for it.
         self._readouts: list[Readout] = []  # The errors of samples.
         self._errors_of: dict[tuple[int, int], tuple[int, ...]] = {}  # By a bit, and the qubit that it holds.
         self._new_bits, self._last_event = count(), NONE
@@ -98,7 +98,7 @@ class CellWriter:
     def measure(self, qubit: int, cell: Cell, readout: Readout | None, is_final: bool) -> None:
         """`is_final` may say so before any search has."""
         if (measurement := self.search.measure(qubit)) in self._finals or is_final:
-            sample = self._misread_sample(_Sample(qubit), readout) if readout else _Sample(qubit)
+            sample = self._misread_sample(_Recorded(qubit), readout) if readout else _Recorded(qubit)
             self._assign(cell, _Content(0, {sample: 1}, {measurement}))
             return
         self.search.hold(cell, {measurement})
@@ -150,29 +150,31 @@ class CellWriter:
 
     # Samples
 
-    def _sample(self, sample: _Sample, cell: Cell) -> None:
+    def _sample(self, sample: _Recorded, cell: Cell) -> None:
         self._hold(cell, outcome := self._new_outcome(sample.qubit))
         self._samples[outcome] = sample
         self.memory.sampled_bits.add(outcome)
         if isinstance(cell, int):
             self._errors_of[cell, sample.qubit] = sample.errors
 
-    def _misread_sample(self, sample: _Sample, readout: Readout) -> _Sample:
+    def _misread_sample(self, sample: _Recorded, readout: Readout) -> _Recorded:
         self._readouts.append(readout)
-        return _Sample(sample.qubit, (*sample.errors, len(self._readouts) - 1))
+        return _Recorded(sample.qubit, (*sample.errors, len(self._readouts) - 1))
 
-    def _own_sample(self, cell: Cell) -> _Sample | None:
+    def _own_sample(self, cell: Cell) -> _Recorded | None:
         """The one that the cell holds under no flag."""
         return self._samples.get(self.memory.bits.get(cell, NEVER_WRITTEN))
 
-    def _samples_in(self, cell: Cell, outcomes: Set[Measurement] | None = None) -> dict[_Sample, Expression]:
+    def _samples_in(
+        self, cell: Cell, outcomes: Set[Measurement] | None = None
+    ) -> dict[_Recorded, Expression]:
         """As in `_Content`. A later flag overrides an earlier one, but these conditions exclude each other.
 
         If it can hold only certain `outcomes` in this branch, all other qubits are left out.
         """
         layers = [] if (own := self._own_sample(cell)) is None else [(None, own)]
         qubits = None if outcomes is None else {each.qubit for each in outcomes}
-        found: dict[_Sample, Expression] = {}
+        found: dict[_Recorded, Expression] = {}
         for flag, sample in (*layers, *self._flags_on.get(cell, ())):
             if qubits is None or sample.qubit in qubits:
                 counts = 1 if flag is None else self.memory.value_of([flag])
@@ -180,7 +182,7 @@ class CellWriter:
                 found[sample] = either(found.get(sample, 0), counts)
         return {sample: condition for sample, condition in found.items() if condition != 0}
 
-    def _add_flag(self, cell: Cell, sample: _Sample, condition: Expression) -> None:
+    def _add_flag(self, cell: Cell, sample: _Recorded, condition: Expression) -> None:
         flag = self.bit_count if isinstance(cell, int) else object()
         self._flags_on[cell].append((flag, sample))
         with self._under(1):

@@ -373,3 +373,11 @@ def test_a_new_name_does_not_hide_that_a_synthesis_was_reversed(make, count, nam
     gate.name = own_name if name == "its own" and not hasattr(gate, "base_gate") else name
     circuit.append(gate, range(3))
     assert_same_state(compiled(circuit), circuit)
+
+
+@pytest.mark.xfail(reason="only its name tells that it was reversed", raises=AssertionError, strict=True)
+def test_a_controlled_preparation_that_gets_its_first_name_back_still_runs_backwards():
+    gate = gates.StatePreparation(random_statevector(4, seed=1)).control(1, annotated=False)
+    circuit = QuantumCircuit(3)
+    circuit.h(0), circuit.append(gate.reverse_ops().copy(name=gate.name), range(3))
+    assert_same_state(compiled(circuit), circuit)
