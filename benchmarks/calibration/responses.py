@@ -2,8 +2,8 @@
 
     python -m benchmarks.calibration.responses [--seeds 24] [--first-seed N]
 
-In most families g is a weak gate on two qubits, whose effect all rungs may drop. In the last two it is a field,
-and the errors of the two runs should cancel. Each pair runs under a threshold, at two caps, or to a tolerance.
+In most families g is a weak gate on two qubits, which all rungs may drop. In the last two it is a field,
+and the errors of the two runs should cancel. Each pair has a threshold, two caps or a tolerance.
 """
 
 import argparse

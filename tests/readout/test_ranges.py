@@ -64,9 +64,7 @@ def test_no_probability_is_negative_after_hard_cuts(options):
     assert 0 <= (result.series or result).values.min() < 1e-3
 
 
-@pytest.mark.xfail(
-    reason="its range is as hard to find as a ground state", raises=AssertionError, strict=True
-)
+@pytest.mark.xfail(reason="its range is as hard as a ground state", raises=AssertionError, strict=True)
 def test_a_long_sum_of_terms_that_do_not_commute_is_within_its_range():
     energy = " + ".join(["n7 n8", *(f"1e-6 X{q} X{q + 1}" for q in range(9))])
     assert bondchain.run(melting_wall(), 3, energy, progress=False).values[0] >= -9e-6
