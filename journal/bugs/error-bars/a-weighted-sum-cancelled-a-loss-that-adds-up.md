@@ -30,3 +30,6 @@ With only the gates that a cut can hide, a link of 1e-2 missed by 2 times. With 
 **Cost.** A new key of a ladder's result, and about 3 ms to compile a small ladder. The estimates of a ring's response are several times wider.
 
 **A wrong guess.** We expected a weak term on three or four qubits to be missed, as it is written with strong gates. But its innermost three fuse into a weak one, and its errors were within 0.2 estimates.
+
+**A second cost.** Small steps, ramps and disorder have weak gates in both runs alike, and nothing tells that those cancel. In four such families of `benchmarks.calibration.sums`, the median of a signal less its vacuum rose from 68 to 133.
+It first rose to 1,324, as that benchmark makes its ladders of separate runs with probes, which did not yet note their gates. A job that began at one cap and was given more still does not, so nothing of it cancels.

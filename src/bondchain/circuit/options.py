@@ -53,6 +53,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             keep_order=request.needs_given_order or others.get("bra") is not None,
             reads_cuts=request.needs_given_order and not request.keep_order,
             reads_entanglement=bool(request.entropies or request.spectra) or UNSET,
+            notes_pair_turns=request.probes or UNSET,
             names_a_shot=names_a_shot or request.trajectory != 0,
             has_many_shots=request.shots > 1,
             reads_only_means=request.reads_only_means,
@@ -66,7 +67,10 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
         """Its rungs have several caps. But if its job began with one, it must get that job's program."""
         if not ladder:
             return self
-        notes_turns, notes_pair_turns = bool(ladder.tolerance) or UNSET, first_cap is None or UNSET
+        notes_turns, notes_pair_turns = (
+            bool(ladder.tolerance) or UNSET,
+            not first_cap or self.notes_pair_turns,
+        )
         return replace(self, max_bond=first_cap, notes_turns=notes_turns, notes_pair_turns=notes_pair_turns)
 
     def with_opening_noted(self, wiring: Wiring, opens_with_barrier: bool) -> Wiring:
