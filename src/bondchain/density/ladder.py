@@ -8,7 +8,8 @@ and its quarter, which add a third to the time. A string's estimate is the large
     the doubt           What the string has lost, as far as ρ may be blind to it (meeting.py). In a deep echo
                         or a cat state all three caps lose the same, and only this shows it.
     its root            In a mirror circuit the lost parts add up as amplitudes. That counts as far as the two
-                        directions disagree along the way (the drift), or as the doubt fails to fall with the cap.
+                        directions disagree along the way (the drift), or as the doubt fails to fall with
+                        the cap.
 
 Where no cap cuts ρ, the cutoff alone may have taken a long cat state. So ρ is also run without its weights.
 
