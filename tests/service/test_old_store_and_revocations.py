@@ -159,10 +159,12 @@ def unformatted(cluster):
     return {each.name for each in cluster.operator.machines() if "bondchain format" in each.disk_error}
 
 
+WITHHELD = "truncation_error", "log_fidelity_pessimistic", "bonds"
 NEW_TOKEN = f"/tokens/digests/{digest_of('new')}"
 
 
-def test_after_a_snapshot_a_revoked_token_gets_only_the_progress_of_its_own_runs(tmp_path):
+def test_after_a_snapshot_a_sound_token_gets_its_runs_progress_and_a_revoked_one_no_more(tmp_path):
+    """tests/open_bugs/test_operating.py asks that the revoked one get nothing."""
     with host_put_back(tmp_path / "cluster") as (cluster, eve, olga):
         values = {
             "run": "r1",
@@ -178,12 +180,14 @@ def test_after_a_snapshot_a_revoked_token_gets_only_the_progress_of_its_own_runs
                 answer = eve.request(method, path.format(**values), params={"stale": True}, json={})
                 if not (answer.status_code == 503 and "It waits for m1, m2, m3." in answer.text):
                     answered[method, path] = answer.json()
-        assert answered.keys() == {("get", "/runs"), ("get", "/runs/{run}")}
-        assert [each["run"] for each in answered["get", "/runs"]] == ["r1"]
-        shown, whole = answered["get", "/runs/{run}"], cluster.operator.status("r1")
+        assert answered.keys() <= {("get", "/runs"), ("get", "/runs/{run}")}
+        assert {each["run"] for each in answered.get(("get", "/runs"), ())} <= {"r1"}
+        assert not any(map(answered.get(("get", "/runs/{run}"), {}).get, WITHHELD))
+        assert [each["run"] for each in olga.get("/runs?stale=true").json()] == ["r2"]
+        shown, whole = olga.get("/runs/r2?stale=true").json(), cluster.operator.status("r2")
         assert (shown["state"], shown["gates_done"]) == ("done", whole.gate_count)
         assert whole.truncation_error and whole.bonds and "It waits for" in shown["warnings"][0]
-        assert not (shown["truncation_error"] or shown["log_fidelity_pessimistic"] or shown["bonds"])
+        assert not any(shown[name] for name in WITHHELD)
         assert eve.get("/runs/r2").status_code == eve.get("/runs?command_digest=a").status_code == 503
 
         with ThreadPoolExecutor() as pool:

@@ -22,7 +22,7 @@ The operator's key always works, and machines that are declared gone are not cou
 Two small files for each coordinator.
 
 **The fix of 0.4.** After a snapshot, a revoked token could still read and change runs until a machine that remembers was back. So the first option was taken after all, but for the progress of one's own runs, and the stamp is gone: [tokens wait for known disks](../../saving/formatted-disks.md).
-The test is `test_after_a_snapshot_a_revoked_token_gets_only_the_progress_of_its_own_runs`, which tries every call of the API.
+The test is `test_after_a_snapshot_a_sound_token_gets_its_runs_progress_and_a_revoked_one_no_more`, which tries every call of the API.
 
 **What is left.** If most machines were off at a revocation and only those return, nobody remembers it.
 Releases 0.1 and 0.2 read no file of revocations, so no code of ours runs after a switch back to them. The guide says to revoke again.

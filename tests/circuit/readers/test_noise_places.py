@@ -260,8 +260,10 @@ def test_a_library_gate_that_is_inverted_twice_is_refused_only_if_its_parts_have
     np.testing.assert_allclose(state(circuit, flips(["sx"])), expected, atol=1e-12)
 
 
-@pytest.mark.skipif(
-    (2, 4) <= QISKIT_VERSION < (2, 6), reason="these loaders make it equal to Qiskit's own inverse"
+@pytest.mark.xfail(
+    (2, 4) <= QISKIT_VERSION < (2, 6),
+    reason="these loaders make it equal to Qiskit's own inverse",
+    raises=AssertionError,
 )
 def test_a_renamed_and_inverted_block_that_the_user_loads_has_its_parts_noise_or_is_refused():
     def noisy(name):
