@@ -4,6 +4,7 @@ import io
 import os
 import shutil
 from contextlib import suppress
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from qiskit import QuantumCircuit
@@ -12,6 +13,7 @@ import bondchain
 from bondchain import BadInput
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
+from bondchain.config import certificates
 from bondchain.launch.one_host import HostCluster, HostOptions
 from bondchain.mps.program import Program
 from tests.circuit.sandbox.test_confinement import confined, needs_landlock, upload  # noqa: F401
@@ -21,8 +23,10 @@ from tests.open_bugs.marks import StillThere, demand, given, open_bug
 from tests.reference.test_checkpoint import COUNT, save_at
 from tests.release.make_measuring_run import JOBS
 from tests.release.make_old_clusters import unpack
+from tests.runtime.net.test_stream import is_heard, listen
 from tests.service.clusters import Cluster, bell, files_in, one_host, submission
 from tests.service.test_old_store_and_revocations import host_put_back
+from tests.trusts import trust_of
 
 
 @open_bug("progress is served while tokens wait for the machines", raises=StillThere)
@@ -104,3 +108,12 @@ def test_a_short_id_is_not_given_again_after_a_plain_copy_is_put_back(tmp_path):
     copy.rename(folder)
     with HostCluster(options) as started:
         demand(submit(started) != first, first)
+
+
+@open_bug("streams check the date from which a certificate is valid", raises=StillThere)
+def test_a_clock_that_is_before_the_certificates_shuts_no_machine_out(monkeypatch):
+    """To move their first date past the clock is the same as to set the clock back."""
+    address, heard = listen()
+    given(is_heard(trust_of("m1"), address, heard), "a machine is heard at first")
+    monkeypatch.setattr(certificates, "VALID_FROM", datetime.now(UTC) + timedelta(days=365))
+    demand(is_heard(trust_of("m1"), address, heard))
