@@ -346,10 +346,9 @@ def test_estimates_hold_on_mirror_circuits_with_distant_gates(seed):
         assert np.all(abs(rung.values - exact) <= rung.estimated_errors)
 
 
-@pytest.mark.parametrize(("count", "cap"), [(56, 16), (90, 64)])
-def test_a_cat_that_the_cutoff_takes_from_both_directions_is_found(count, cap):
+def flagged_cat(count, spare=0):
     """It is made, turned, dephased and undone, and a ladder of Toffolis flags its return."""
-    data, making = list(range(0, 2 * count, 2)), QuantumCircuit(2 * count)
+    data, making = list(range(0, 2 * count, 2)), QuantumCircuit(2 * count + spare)
     making.h(0)
     making.cx(data[:-1], data[1:])
     (circuit := making.copy()).rz(0.002, data)
@@ -360,6 +359,30 @@ def test_a_cat_that_the_cutoff_takes_from_both_directions_is_found(count, cap):
     circuit.cx(0, 1)
     for qubit in data[1:]:
         circuit.ccx(qubit - 1, qubit, qubit + 1)
+    return circuit
+
+
+@pytest.mark.parametrize(("count", "cap"), [(56, 16), (90, 64)])
+def test_a_cat_that_the_cutoff_takes_from_both_directions_is_found(count, cap):
     with pytest.warns(UserWarning, match="may be off by"):
-        result = run(circuit, cap, f"Z{2 * count - 1}")
+        result = run(flagged_cat(count), cap, f"Z{2 * count - 1}")
     assert result.values == pytest.approx([-(0.998**count) * np.cos(0.002 * count)], abs=1e-6)
+
+
+def test_that_cat_is_found_though_the_cap_cuts_the_cone_of_another_observable():
+    circuit = flagged_cat(56, spare=6)
+    for _ in range(6):
+        circuit.rx(0.7, range(112, 118))
+        circuit.rzz(0.9, range(112, 117), range(113, 118))
+    with pytest.warns(UserWarning, match="may be off by"):
+        result = run(circuit, 16, ["Z111", "Z115"])
+    assert result.values[0] == pytest.approx(-(0.998**56) * np.cos(0.002 * 56), abs=1e-6)
+
+
+def test_that_cat_is_found_under_a_raised_cutoff():
+    model = aer.NoiseModel()
+    model.add_all_qubit_quantum_error(aer.depolarizing_error(0.001, 2), "cx")
+    exact = run(flagged_cat(30), 16, "Z59", noise_model=model)
+    found = run(flagged_cat(30), 16, "Z59", noise_model=model, cutoff=1e-9)
+    assert exact.estimated_errors[0] < 1e-4
+    assert abs(found.values[0] - exact.values[0]) <= found.estimated_errors[0] + 1e-4

@@ -12,7 +12,7 @@ A second two-way run without weights is useless once the cap cuts it: its values
 **Fix.** If the cap has not cut the density matrix, that is run once more without weights, at four times the cap. There a cat's coherence is half of it. That run is dropped as soon as the cap cuts it, or if it has lost any trace, which is how it would lose a highly mixed part.
 If it disagrees beyond the estimate, its value is given, and the estimate holds both. So the flag is -0.888343, as it should be, with an estimate of 0.89 and a warning.
 
-**Left.** A cat state and a condition, both on about 50 qubits or more, in a circuit whose density matrix the cap also cuts, have only the doubt to show them.
+**Left.** Another observable or a raised cutoff could void that run, which was [mended later](a-cat-was-lost-beside-another-observable.md).
 
 **Cost.** Up to one more forward run, only where the cap did not cut.
 

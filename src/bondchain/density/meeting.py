@@ -51,6 +51,7 @@ class Mean(NamedTuple):
     lost: float  # Of the string's squared norm, which was 1 at first,
     doubt: float  # and the part of that which ρ may be blind to.
     drift: float  # The most that the value would change if the two met at some time, and went no further.
+    reach: int  # The most sites that the string has spanned.
 
 
 class Means(NamedTuple):
@@ -88,6 +89,7 @@ class _Backward:
             np.eye(4)[[letters.get(site, 0) for site in range(len(last.tensors))]]
         )
         self.sites = range(min(letters), max(letters) + 1)
+        self.reach = len(self.sites)
         self.forwards = self.backwards = self._mean_in(last)
         self.correction = self.lost = self.doubt = 0.0
         self._losses = list[tuple[float, float]]()  # Each with the largest share that ρ had dropped by then.
@@ -101,6 +103,7 @@ class _Backward:
             return
         pairs = {bond: old.pair(bond, matrix.T) for bond, matrix in layer if start - 1 <= bond < stop}
         self.sites = sites = range(min([start, *pairs]), max([stop, *(bond + 2 for bond in pairs)]))
+        self.reach = max(self.reach, len(sites))
         blocks = [pairs.get(site, old.tensors[site]) for site in sites if site - 1 not in pairs]
         self.chain = old.with_pairs(pairs, settings.cap, settings.cutoff, settings.mapper)
         self.backwards = self._mean_in(before)
@@ -131,7 +134,7 @@ class _Backward:
         spared = [self.forwards] * (not density.beyond_cap) + [self.backwards] * (not self.chain.beyond_cap)
         value = self.backwards + self.correction
         drift = float(np.fmin(np.max(abs(np.subtract(self._met, value))), 1))
-        return Mean(value, tuple(spared), self.lost, self.doubt, drift)
+        return Mean(value, tuple(spared), self.lost, self.doubt, drift, self.reach)
 
     @property
     def _tensors(self) -> Sequence[Array]:
@@ -208,6 +211,15 @@ def unweighted_means(
     if not abs(last.log_trace - _Traced(first, plain).log_trace) < TRACE_ROUNDING:
         return None
     return [_Backward(letters, last).forwards for letters in strings]
+
+
+def cone_of(layers: Sequence[Layer], letters: SiteLetters) -> list[Layer]:
+    """Those of the gates that can affect this one string."""
+    reached, found = set(letters), list[Layer]()
+    for layer in reversed(layers):
+        found.append([gate for gate in layer if not reached.isdisjoint((gate[0], gate[0] + 1))])
+        reached.update(bond + side for bond, _ in found[-1] for side in (0, 1))
+    return found[::-1]
 
 
 def _start(ones: Sequence[bool], of_site: Array) -> OperatorChain:
