@@ -86,3 +86,15 @@ def test_the_command_repeats_one_whole_rung_of_a_release_that_kept_no_limit(tmp_
     again = bondchain.load(tmp_path / "again.json")
     assert not first.ladder and again.tolerance_met
     assert again.observables["Z5"] == pytest.approx(first.observables["Z5"], abs=again.error_bars["Z5"])
+
+
+def test_the_command_names_its_states_and_its_earlier_result_from_any_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    run(kicks(2), 16, "Z0", save_state="state").save("first.json")
+    for flag, option, name in [
+        ("--start-state", "start_state", "state"),
+        ("--bra", "bra", "state"),
+        ("--after", "after", "first.json"),
+    ]:
+        words = command(run(kicks(2), 16, "Z0", **{option: name}))
+        assert words[words.index(flag) + 1] == str(tmp_path / name)

@@ -28,7 +28,7 @@ from bondchain.frontend.display import Display, describe_last_checkpoint
 from bondchain.frontend.idle_cores import why_cores_idled
 from bondchain.frontend.job import Compiled, JobDescription, compile_job, storable
 from bondchain.frontend.own_threads import MOST_THREADS, OwnThreads
-from bondchain.frontend.state import KeptState, SavedState, State
+from bondchain.frontend.state import KeptState, SavedState, State, names_a_run
 from bondchain.frontend.stopping import BY_COMMAND, BY_INTERRUPT, BY_OPTION, STOPPED, can_stop_at_estimate
 from bondchain.launch.copies import wait_for_second_copies
 from bondchain.launch.one_host import (
@@ -191,6 +191,11 @@ def _path_of(job: JobDescription) -> str:
     if not isinstance(job.circuit, Path) or job.circuit.name != shown_name(job.name):
         return ""
     return path if storable(path := str(job.circuit.absolute())) == path else ""
+
+
+def _from_anywhere(name: str) -> str:
+    """Of a state or a result. As it was typed, it might mean another one in another folder."""
+    return storable(str(Path(name).absolute()) if name and not names_a_run(name) else name)
 
 
 def _origin_of_member(number: int, asked: JobDescription, own: Result) -> Origin:
@@ -750,15 +755,14 @@ class Execution:
         job, final_state = self._job, self._state.name if self._state else ""
         if job.save_state and not self.state_error:
             final_state = str(job.save_state.absolute())
-        start_state = job.start_state.name if job.start_state else ""
         origin = Origin(
             job.name,
-            storable(start_state),
+            _from_anywhere(job.start_state.name) if job.start_state else "",
             library_versions(),
             bool(job.noise),
             storable(final_state),
-            storable(job.bra.name) if job.bra else "",
-            after=storable(job.earlier_name),
+            _from_anywhere(job.bra.name) if job.bra else "",
+            after=_from_anywhere(job.earlier_name),
             circuit_path=_path_of(job),
         )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
