@@ -294,3 +294,20 @@ def test_the_estimators_gradient_starts_where_the_estimator_does(kind):
     found = EstimatorGradient(8, **start).run(circuit, energy.apply_layout(circuit.layout), point).result()
     _, exact = gradient(ansatz, 8, energy, parameters=point, start_bits="1100")
     assert found.gradients[0] == pytest.approx(exact, abs=1e-6)
+
+
+def test_a_long_circuit_hides_no_cut_of_the_cap():
+    circuit = QuantumCircuit(4)
+    for _ in range(500):
+        circuit.rzz(0.3, range(3), range(1, 4))
+    circuit.rxx(1e-4 + Parameter("x"), 1, 2)
+    assert gradient(circuit, 4, "Z1", parameters=[0])[1] == pytest.approx([-1e-4], rel=1e-3)
+    with pytest.warns(UserWarning, match="slopes unreliable"):
+        gradient(circuit, 1, "Z1", parameters=[0])
+
+
+def test_the_estimators_gradient_takes_any_iterable_and_needs_no_cluster(monkeypatch):
+    monkeypatch.setenv("BONDCHAIN_SERVER", "no address")
+    (circuit := QuantumCircuit(2)).ry(Parameter("x"), 0)
+    found = EstimatorGradient(2).run([circuit], ["Z0"], iter([[0.3]])).result()
+    assert found.gradients[0] == pytest.approx([-np.sin(0.3)])

@@ -122,6 +122,22 @@ def gradient_of_job(
     return value, slopes
 
 
+class _Losses:
+    """What one state discards. Layers are judged singly, so that a long circuit hides no cut of the cap."""
+
+    def __init__(self, before: float) -> None:
+        self._first, self._last, self._counts = before, before, False
+
+    def note(self, chain: Chain, cut_count: int) -> None:
+        before, self._last = self._last, _discarded(chain)
+        self._counts |= self._last - before > LOST_TO_CUTOFF * cut_count
+
+    @property
+    def amplitude(self) -> float:
+        """A slope is an overlap of two states, so it errs by the root of the weight that they lose."""
+        return math.sqrt(self._last - self._first) if self._counts else 0.0
+
+
 class _Passes:
     """Making one runs the circuit. Either method goes back, for the value and how it depends on each gate."""
 
@@ -131,21 +147,26 @@ class _Passes:
         self._gates, self._most_bytes, self._display, self._done = gates, most_bytes, display, 0
         self._of_bra = replace(truncation, cutoff=max(truncation.cutoff, BRA_CUTOFF))
 
+        ket_losses = _Losses(_discarded(first))
+
         def step(ket: Chain, time: int) -> Chain:
             is_replayed = self._done >= gates.gate_count
             self._on_layer(ket, 0 if is_replayed else len(gates.layers[time]))
-            return with_gates(ket, gates.layers[time], truncation)
+            after = with_gates(ket, gates.layers[time], truncation)
+            if not is_replayed:
+                ket_losses.note(after, len(gates.layers[time]))
+            return after
 
         self._kets = backwards(first, step, len(gates.layers), size_of, min(most_bytes // 3, ENOUGH_BYTES))
         self._ket = next(self._kets)
         self._weight = overlap(self._ket, self._ket).real  # Truncation lets it drift from 1.
-        self._ket_loss = self._lost_amplitude(_discarded(self._ket) - _discarded(first))
+        self._ket_loss = ket_losses.amplitude
         self.error = 0.0  # Of the slope by a parameter that turns the state by one radian for each unit.
 
     def for_fidelity(self, target: Chain) -> tuple[float, Array]:
         way, weight = WayBack(target, self._ket), self._weight * overlap(target, target).real
-        between = way.between(self._gates.layers, self._kets, self._of_bra, self._on_layer)
-        loss = self._ket_loss + self._lost_amplitude(_discarded(way.bra) - _discarded(target))
+        between = self._go_back(way, losses := _Losses(_discarded(target)))
+        loss = self._ket_loss + losses.amplitude
         self.error = 2 * loss * (abs(way.overlap) + loss + abs(between).max(initial=0))
         return abs(way.overlap) ** 2 / weight, 2 * way.overlap.conjugate() / weight * between
 
@@ -153,18 +174,20 @@ class _Passes:
         operators = operator_chain(terms, self._gates.end_order)
         subtract(operators, mean := mean_of(operators, self._ket) / self._weight)
         bra, norm = applied(operators, self._ket, self._of_bra, self._most_bytes // 3)
-        way = WayBack(bra, self._ket)
-        between = way.between(self._gates.layers, self._kets, self._of_bra, self._on_layer)
+        (losses := _Losses(0.0)).note(bra, len(bra))
+        between = self._go_back(WayBack(bra, self._ket), losses)
         weights = [abs(weight) for weight, string in terms if string]
-        bra_loss = self._lost_amplitude(_discarded(way.bra)) * (norm > ROUNDING * sum(weights))
+        bra_loss = losses.amplitude * (norm > ROUNDING * sum(weights))
         # What the ket has lost may be far from the mean, however near to it the rest is.
         self.error = 2 * (norm * bra_loss + max([norm, *weights]) * self._ket_loss)
         return mean, 2 * norm / self._weight * between
 
-    def _lost_amplitude(self, discarded: float) -> float:
-        """A slope is an overlap of two states, so it errs by the root of the weight that they lose."""
-        cut_count = self._gates.gate_count + len(self._ket)
-        return math.sqrt(discarded) if discarded > LOST_TO_CUTOFF * cut_count else 0.0
+    def _go_back(self, way: WayBack, losses: _Losses) -> Array:
+        def on_layer(bra: Chain, gate_count: int) -> None:
+            losses.note(bra, gate_count)
+            self._on_layer(bra, gate_count)
+
+        return way.between(self._gates.layers, self._kets, self._of_bra, on_layer)
 
     def _on_layer(self, chain: Chain, gate_count: int) -> None:
         check_room(WORKING_CHAINS * size_of(chain), self._most_bytes)

@@ -34,7 +34,9 @@ class EstimatorGradient:
         memory: str | int | None = None,
     ) -> None:
         """The options are those of `bondchain.gradient`. A start follows a layout as the Estimator's does."""
-        self._launcher = Launcher(max_bond, start_bits=start_bits, start_state=start_state, cutoff=cutoff)
+        self._launcher = Launcher(  # With a count of threads it asks for no cluster.
+            max_bond, threads=1, start_bits=start_bits, start_state=start_state, cutoff=cutoff
+        )
         self._progress, self._memory = progress, memory
 
     def run(
@@ -49,8 +51,9 @@ class EstimatorGradient:
         """Each circuit has an observable and a point, and may name the `parameters` that are wanted."""
         circuits = list(map(snapshot, [circuits] if isinstance(circuits, QuantumCircuit) else circuits))
         observables = list(observables) if isinstance(observables, list | tuple) else [observables]
-        is_one_point = len(circuits) == 1 and not any(map(np.ndim, parameter_values))
-        points = list(map(list, [parameter_values] if is_one_point else parameter_values))
+        values = list(parameter_values)
+        is_one_point = len(circuits) == 1 and not any(map(np.iterable, values))
+        points = list(map(list, [values] if is_one_point else values))
         wanted = parameters or [None] * len(circuits)
         if not len(circuits) == len(observables) == len(points) == len(wanted):
             raise BadInput(

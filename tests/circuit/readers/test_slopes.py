@@ -64,6 +64,23 @@ def test_slopes_are_the_same_in_any_units(unit):
     assert slopes / unit == pytest.approx(-np.sin(0.6) * np.array([1.2, 0.5]), rel=1e-9)
 
 
+def test_a_kink_that_the_formula_smooths_has_a_slope():
+    for angle in X * abs(X), abs(X) ** 2, abs(X).cos() - 1:
+        assert slopes_of_angle(angle + 0.4 + 2 * X, [0.0]) == pytest.approx([-2 * np.sin(0.4)])
+    for angle in abs(X), (X + abs(X)) / 2, abs(X) ** 0.5:
+        with pytest.raises(bondchain.BadInput):
+            slopes_of_angle(angle + 0.4, [0.0])
+
+
+@pytest.mark.parametrize("name", [with_new_qiskit(name, reason="is refused") for name in ("square", "waves")])
+def test_a_real_formula_may_have_complex_steps(name):
+    angle, value, slope = {
+        "square": ((1j * X) ** 2, -0.09, -0.6),
+        "waves": (((1j * X).exp() + (-1j * X).exp()) / 2, np.cos(0.3), -np.sin(0.3)),
+    }[name]
+    assert slopes_of_angle(angle, [0.3]) == pytest.approx([-np.sin(value) * slope])
+
+
 def test_an_operators_weights_may_be_parameters():
     operator = 0.5 * SparsePauliOp(["Y"], np.array([Y], object))
     (circuit := QuantumCircuit(1)).append(library.PauliEvolutionGate(SparsePauliOp("Y"), X), [0])

@@ -1,5 +1,6 @@
 """Dual numbers, which carry their slopes through a formula. Qiskit's own derivatives lose factors."""
 
+import cmath
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -16,9 +17,15 @@ _DERIVATIVES: dict[str, Callable[[float, float], float]] = {
     "arcsin": lambda x, _: 1 / math.sqrt(1 - x * x),
     "arccos": lambda x, _: -1 / math.sqrt(1 - x * x),
     "arctan": lambda x, _: 1 / (1 + x * x),
-    "abs": lambda x, value: x / value,
+    "abs": lambda x, value: x / value if value else math.nan,  # Unknown but bounded: see `_chained`.
     "sign": lambda x, _: 0 / x,
     "conjugate": lambda *_: 1.0,
+}
+# Those that a real formula may apply to a complex step, each with its derivative.
+_ANALYTIC: dict[str, tuple[Callable[[complex], complex], Callable[[complex], complex]]] = {
+    "sin": (cmath.sin, cmath.cos),
+    "cos": (cmath.cos, lambda z: -cmath.sin(z)),
+    "exp": (cmath.exp, cmath.exp),
 }
 
 
@@ -69,10 +76,25 @@ def with_slopes(name: str, value: float, first: Dual, exponent: Dual | None = No
     return _chained(value, (by_base, first), (by_exponent, exponent))
 
 
+def of_complex(name: str, first: Dual, exponent: Dual | None = None) -> Dual:
+    """As `with_slopes`, for an operand that is not real."""
+    if exponent is not None and not exponent.slopes and (power := float(exponent)).is_integer():
+        return _chained(first.value**power, (power * first.value ** (power - 1), first))
+    if name not in _ANALYTIC:
+        raise ValueError("It is no function of complex numbers.")
+    value, derivative = (function(first.value) for function in _ANALYTIC[name])
+    return _chained(value, (derivative, first))
+
+
 def _chained(value: complex, *operands: tuple[complex, Dual]) -> Dual:
-    """The chain rule. Each operand comes with the value's derivative by it."""
+    """The chain rule. Each operand comes with the value's derivative by it.
+
+    The slope at a kink is NaN. A factor of zero removes that, as in x * abs(x).
+    """
     slopes = dict[Parameter, complex]()
     for derivative, operand in operands:
         for parameter, slope in operand.slopes.items():
-            slopes[parameter] = slopes.get(parameter, 0.0) + derivative * slope
+            slopes[parameter] = slopes.get(parameter, 0.0) + (
+                derivative * slope if derivative and slope else 0.0
+            )
     return Dual(value, slopes)

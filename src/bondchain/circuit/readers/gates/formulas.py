@@ -22,7 +22,7 @@ from qiskit.circuit.parameterexpression import op_code_to_method
 
 from bondchain.circuit import qiskit_private as private
 from bondchain.circuit.readers import functions
-from bondchain.circuit.readers.gates.duals import Dual, with_slopes
+from bondchain.circuit.readers.gates.duals import Dual, of_complex, with_slopes
 from bondchain.circuit.refusals import Refusal
 
 # Each step of an expression has the name of the method that made it.
@@ -248,6 +248,8 @@ def _value(operand: Any, numbers: Mapping[Parameter, Any], constant: Constant) -
 
 
 def _function(name: str, operands: list[Any], constant: Constant) -> Any:
+    if isinstance(operands[0], Dual) and operands[0].value.imag:
+        return of_complex(name, *operands)
     function: Callable[..., float] = _power if name == "__pow__" else _FUNCTIONS[name]
     value = function(*map(float, operands))
     return with_slopes(name, value, *operands) if isinstance(operands[0], Dual) else constant(value)
