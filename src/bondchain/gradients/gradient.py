@@ -122,7 +122,7 @@ def gradient_of_job(
     return value, slopes
 
 
-class _Losses:
+class _LostWeight:
     """What one state discards. Layers are judged singly, so that a long circuit hides no cut of the cap."""
 
     def __init__(self, before: float) -> None:
@@ -147,7 +147,7 @@ class _Passes:
         self._gates, self._most_bytes, self._display, self._done = gates, most_bytes, display, 0
         self._of_bra = replace(truncation, cutoff=max(truncation.cutoff, BRA_CUTOFF))
 
-        ket_losses = _Losses(_discarded(first))
+        ket_losses = _LostWeight(_discarded(first))
 
         def step(ket: Chain, time: int) -> Chain:
             is_replayed = self._done >= gates.gate_count
@@ -165,7 +165,7 @@ class _Passes:
 
     def for_fidelity(self, target: Chain) -> tuple[float, Array]:
         way, weight = WayBack(target, self._ket), self._weight * overlap(target, target).real
-        between = self._go_back(way, losses := _Losses(_discarded(target)))
+        between = self._go_back(way, losses := _LostWeight(_discarded(target)))
         loss = self._ket_loss + losses.amplitude
         self.error = 2 * loss * (abs(way.overlap) + loss + abs(between).max(initial=0))
         return abs(way.overlap) ** 2 / weight, 2 * way.overlap.conjugate() / weight * between
@@ -174,7 +174,7 @@ class _Passes:
         operators = operator_chain(terms, self._gates.end_order)
         subtract(operators, mean := mean_of(operators, self._ket) / self._weight)
         bra, norm = applied(operators, self._ket, self._of_bra, self._most_bytes // 3)
-        (losses := _Losses(0.0)).note(bra, len(bra))
+        (losses := _LostWeight(0.0)).note(bra, len(bra))
         between = self._go_back(WayBack(bra, self._ket), losses)
         weights = [abs(weight) for weight, string in terms if string]
         bra_loss = losses.amplitude * (norm > ROUNDING * sum(weights))
@@ -182,7 +182,7 @@ class _Passes:
         self.error = 2 * (norm * bra_loss + max([norm, *weights]) * self._ket_loss)
         return mean, 2 * norm / self._weight * between
 
-    def _go_back(self, way: WayBack, losses: _Losses) -> Array:
+    def _go_back(self, way: WayBack, losses: _LostWeight) -> Array:
         def on_layer(bra: Chain, gate_count: int) -> None:
             losses.note(bra, gate_count)
             self._on_layer(bra, gate_count)
