@@ -9,4 +9,4 @@ def format_disk(folder: Path) -> None:
     """What `bondchain format` does, without the time of a command, and under an earlier release too."""
     if not any(folder.glob("identity/formatted/*")):
         folder.mkdir(0o700, parents=True, exist_ok=True)
-        Disk(FileSystem(folder)).mark("identity/formatted")
+        Disk(FileSystem(folder)).mark("identity/formatted", text=b"formatted")

@@ -20,7 +20,7 @@ from tests.cli.test_machines import Site
 from tests.command import bondchain, empty_the_trash
 from tests.etcd_cluster import eventually
 from tests.launch.test_store_trouble import must
-from tests.service.clusters import bell
+from tests.service.clusters import BELL, bell
 
 FIVE = tuple(f"head{number}" for number in range(1, 6))
 
@@ -310,5 +310,53 @@ def test_a_backup_from_before_a_deletion_gives_the_result_and_the_state_from_the
             assert saved <= files_of_runs()
             must("verify", *where)
             put_back(newer)
+    finally:
+        bondchain("cluster", "down", *where)
+
+
+def test_what_a_newer_store_has_added_outlasts_a_deletion_and_a_prune_under_its_backup(
+    tmp_path: Path,
+) -> None:
+    where, older, newer = ("--dir", tmp_path / "cluster"), tmp_path / "older", tmp_path / "newer"
+    up = "cluster", "up", *where, "--machines", 2, "--nodes", 2
+    (drawn := tmp_path / "drawn.qasm").write_text(
+        BELL + "creg c[2];\nmeasure q[0] -> c[0];\nh q[0];\ncx q[0],q[1];\nmeasure q[1] -> c[1];\n"
+    )
+
+    def finish(key: str, *job: object) -> tuple[str, str]:
+        run = must("submit", *job, "--max-bond", 4, "--key", key, *where)
+        return run, must("result", run, "--wait", *where)
+
+    def put_back(backup: Path) -> None:
+        must("cluster", "down", *where)
+        must("store", "restore", backup, *where)
+        if backup == newer:  # Its files are still in the trash.
+            must("verify", *where)
+        must(*up)
+        must("store", "prune", "--dry-run", *where)  # It waits until the machines have listed their files.
+
+    def in_the_trash() -> set[str]:
+        return {path.name.split("-", 3)[3].partition(".")[0] for path in where[1].glob("machines/*/trash/*")}
+
+    try:
+        must(*up)
+        for key in "deleted", "pruned":
+            finish(key, drawn, "--shots", 8)
+        must("store", "backup", older, *where)
+        results = dict(finish(key, drawn, "--shots", 64) for key in ("deleted", "pruned", "later"))
+        deleted, pruned, later = results
+        must("store", "backup", newer, *where)
+        put_back(older)
+        must("delete", deleted, *where)
+        must("store", "prune", *where)
+        assert in_the_trash() == {pruned}, "the job with more shots stays as a stray"
+        must("store", "prune", "--strays", *where)
+        must("cluster", "down", *where)
+        must(*up)
+        assert "0 leftovers" in must("store", "prune", "--dry-run", *where)
+        assert in_the_trash() == {deleted, pruned, later}
+        put_back(newer)
+        assert {run: must("result", run, *where) for run in results} == results
+        eventually(lambda: not in_the_trash())
     finally:
         bondchain("cluster", "down", *where)

@@ -81,6 +81,17 @@ def test_a_store_is_left_as_it_was_until_there_is_room_for_its_backup(store, tmp
     assert take_over(store).ledger == as_stored(store)
 
 
+def test_a_store_that_was_switched_back_and_used_gets_a_backup_of_its_own(store, tmp_path):
+    before = store.read("")
+    take_over(store)
+    (first,) = tmp_path.rglob("before-upgrade-*.backup")
+    store.resign()
+    switching_back = dict.fromkeys(store.read(Ledger.PREFIX)) | before | {"history/r9/0000000001": b"{}"}
+    store.commit(store.lead("c0"), switching_back)
+    take_over(store)
+    assert len(set(tmp_path.rglob("before-upgrade-*.backup")) - {first}) == 1
+
+
 def test_a_blank_store_needs_no_backup(tmp_path):
     with closing(SqliteStore(tmp_path / "store.sqlite", lease_s=60)) as store:
         take_over(store)

@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from bondchain.errors import BadInput
-from bondchain.protocol.files import DAMAGED, FORMATTED, is_formatted, store_mark_folder
+from bondchain.launch import one_host
+from bondchain.launch.this_host import new_data_folders
+from bondchain.protocol.files import DAMAGED, FORMATTED, is_formatted, is_vouched_for, store_mark_folder
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.formatting import FormatReminder, format_folder, format_own_folder, marks_in
 from tests.command import BONDCHAIN
@@ -86,3 +88,21 @@ def test_the_log_names_the_command_once_each_time_that_a_folder_is_blank(tmp_pat
     for marks in marks_in(tmp_path), (), (), marks_in(tmp_path), ():
         reminder.see(marks)
     assert caplog.text.count(f"bondchain format {tmp_path}") == 2
+
+
+def test_a_cluster_that_has_had_jobs_formats_no_folder_that_may_be_a_bare_mount_point(tmp_path):
+    config = one_host.configure(tmp_path, one_host.HostOptions(3, machines=3))
+    used, bare, missing = (each.data_dir for each in config.machines)
+    bare.mkdir(parents=True)
+    assert new_data_folders(config) == {used, bare, missing}
+    Disk(FileSystem(used)).mark(store_mark_folder("a"))
+    assert new_data_folders(config) == {missing}
+    for folder in used, bare, missing:
+        format_own_folder(folder, tmp_path)
+    assert [is_vouched_for(marks_in(each)) for each in (used, bare, missing)] == [False, False, True]
+
+
+def test_the_operator_can_format_a_folder_that_an_upgrade_has_marked(tmp_path):
+    Disk(FileSystem(tmp_path)).mark(FORMATTED)
+    assert not is_vouched_for(marks_in(tmp_path))
+    assert format_folder(tmp_path) and is_vouched_for(marks_in(tmp_path))

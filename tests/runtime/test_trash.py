@@ -14,10 +14,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from bondchain.runtime import trash as module
-from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.tasks import DeleteFolder
+from bondchain.runtime import disk_room, trash, trash_entries
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.sqlite import SqliteStore
+from bondchain.runtime.store_room import RoomForStore
+from bondchain.runtime.tasks import perform
 from bondchain.service.upload import DiskShare
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
@@ -31,6 +34,13 @@ def write(disk, folder, data=b"values"):
     return disk.write(folder, ".npz", lambda file: file.write(data))
 
 
+def under_a_store(folder, jobs=()):
+    """A disk whose process knows that the store has just these jobs."""
+    disk = Disk(FileSystem(folder))
+    disk.trash.ask_the_store = lambda: jobs.__contains__
+    return disk
+
+
 def deleted(disk, *runs, data=b"values"):
     for run in runs:
         write(disk, f"{run}/points", data)
@@ -40,15 +50,15 @@ def deleted(disk, *runs, data=b"values"):
 @pytest.fixture
 def disk(tmp_path, monkeypatch):
     """Whatever the host's own disk has free, this one is not short of room."""
-    monkeypatch.setattr(module, "AMPLE_FREE_SHARE", 0)
-    return Disk(FileSystem(tmp_path))
+    monkeypatch.setattr(disk_room, "AMPLE_FREE_SHARE", 0)
+    return under_a_store(tmp_path)
 
 
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(date=time.time(), running_s=0.0)
     stand_in = SimpleNamespace(time=lambda: clock.date, monotonic=lambda: clock.running_s)
-    monkeypatch.setattr(module, "time", stand_in)
+    monkeypatch.setattr(trash, "time", stand_in), monkeypatch.setattr(trash_entries, "time", stand_in)
     return clock
 
 
@@ -84,7 +94,7 @@ def test_a_run_that_was_deleted_twice_comes_back_from_both_and_replaces_no_file(
 def test_taking_back_goes_on_where_a_crash_has_left_it(disk, tmp_path, monkeypatch):
     names = {write(disk, "r1/points", bytes([number])) for number in range(4)}
     disk.trash.put("r1")
-    rename = Path.rename
+    rename = Path.replace
 
     def rename_and_die(*paths):
         rename(*paths)
@@ -92,7 +102,7 @@ def test_taking_back_goes_on_where_a_crash_has_left_it(disk, tmp_path, monkeypat
 
     for done_count in range(1, 5):
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr(Path, "rename", rename_and_die)
+            patch.setattr(Path, "replace", rename_and_die)
             Disk(FileSystem(tmp_path)).trash.take_back({"r1"})
         assert len(disk.scan(())) == done_count and disk.trash.jobs() == {"r1"}
     disk.trash.take_back({"r1"})
@@ -109,6 +119,35 @@ def test_a_trash_may_be_removed_or_copied_to_another_folder_by_hand(disk, tmp_pa
     assert disk.trash.spare_bytes() is None and not disk.scan(())
     (other_disk := Disk(FileSystem(other))).trash.take_back({"r1"})
     assert other_disk.scan(()) == {name} and (other / "trash" / "notes.txt").exists()
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_of_two_copies_in_the_trash_the_sound_one_comes_back(disk, tmp_path, damaged):
+    for number in range(2):
+        name = write(disk, "r1/points")
+        (tmp_path / name).write_bytes(b"valueS" if number == damaged else b"values")
+        disk.trash.put("r1")
+    disk.trash.take_back({"r1"})
+    assert (tmp_path / name).read_bytes() == b"values" and not disk.trash.jobs()
+
+
+def test_what_is_pruned_waits_under_the_tag_of_its_term(disk, tmp_path):
+    point, shard, staying = (write(disk, "r1_4/points"), *(write(disk, f"r1_4/checkpoint-{n}") for n in "12"))
+    for path in point, "r1_4/checkpoint-1":
+        perform(DeleteFolder(path, to_trash=True, pruner="bcdfgh"), disk)
+    assert disk.scan(()) == {staying} and disk.trash.jobs() == {"r1.bcdfgh"}
+    assert len(list(trash.trashed_copies(tmp_path, point))) == 1
+    disk.trash.take_back({"r1.bcdfgh"})
+    assert disk.scan(()) == {point, shard, staying} and not disk.trash.jobs()
+
+
+def test_a_copied_trash_keeps_its_place_in_the_order_of_deletions(disk, tmp_path, tmp_path_factory):
+    deleted(disk, "r2", "r3")
+    deleted(under_a_store(other := tmp_path_factory.mktemp("other")), "r4")
+    (other / "trash/000000007-1000-6-r1").mkdir()  # As release 0.4 names them.
+    shutil.copytree(other / "trash", tmp_path / "trash", dirs_exist_ok=True)
+    for left in "r2 r3 r4", "r3 r4", "r4":
+        assert disk.trash.erase_oldest(1) and disk.trash.jobs() == set(left.split())
 
 
 def test_a_run_stays_for_30_days_and_goes_a_day_later(disk, clock):
@@ -170,7 +209,7 @@ def on_a_small_disk(folder, scene, options="size=100m"):
 
 
 def with_a_trash_of_80_mib(folder):
-    disk = Disk(FileSystem(folder / "data"))
+    disk = under_a_store(folder / "data")
     deleted(disk, *(f"r{number}" for number in range(8)), data=bytes(10 * MIB))
     assert len(disk.trash.jobs()) == 8 and disk.free_bytes() > 99 * MIB and not disk.is_nearly_full()
     assert 9 * MIB < disk.trash.spare_bytes() <= 10 * MIB
@@ -217,7 +256,8 @@ def fill_beside_the_store(folder):
         assert store.room().shortage
         process = SimpleNamespace(store=store, disk=disk, disk_root=folder / "data")
         process.config, process.settings = SimpleNamespace(store="sqlite"), SimpleNamespace(data_dir=folder)
-        assert not CoordinatorProcess._store_room(process).shortage
+        process.term = lambda: SimpleNamespace(ledger=Ledger())
+        assert not RoomForStore(process).of_leader().shortage
     assert 0 < len(disk.trash.jobs()) < 8
 
 
@@ -229,7 +269,7 @@ def test_the_trash_gives_way_as_far_as_a_small_disk_needs(tmp_path, scene):
 
 
 def use_up_the_inodes(folder):
-    disk = Disk(FileSystem(folder))
+    disk = under_a_store(folder)
     deleted(disk, *(f"r{number}" for number in range(1000)))
     assert "r999" in disk.trash.jobs() and "r0" not in disk.trash.jobs()
     disk.trash.tend()

@@ -3,6 +3,9 @@ import subprocess
 import sys
 from textwrap import dedent
 
+import pytest
+
+from bondchain.errors import BadInput
 from bondchain.system.supervisor import StopNotice
 
 
@@ -29,6 +32,17 @@ def test_a_notice_runs_out_but_only_once_it_is_given() -> None:
     assert not notice.is_over()
     notice.give()
     assert notice.is_over()
+
+
+def test_a_notice_that_has_run_out_is_an_error_that_names_the_folder_to_keep(tmp_path) -> None:
+    notice = StopNotice(["a", "b"], period_s=0)
+    notice.check_has_sufficed(tmp_path)
+    notice.give()
+    notice.answer("a", True)
+    with pytest.raises(BadInput, match=f"before b had handed over.*{tmp_path}"):
+        notice.check_has_sufficed(tmp_path)
+    notice.answer("b", True)
+    notice.check_has_sufficed(tmp_path)
 
 
 def test_a_fork_that_fails_is_tried_again_and_leaves_nothing_open() -> None:

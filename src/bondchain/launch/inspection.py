@@ -15,7 +15,6 @@ from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import TRASH
 from bondchain.protocol.leader.status import (
     Hearsay,
     job_status,
@@ -27,6 +26,7 @@ from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.protocol.names import job_of, short_id
 from bondchain.runtime.checked_file import CheckedFile
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
+from bondchain.runtime.trash import trashed_copies
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import fits_name
 from bondchain.schemas.status import Status
@@ -96,8 +96,9 @@ def _stored_status(folder: Path, run: str) -> Status:
 
 def open_saved_file(folder: Path, name: str) -> IO[bytes]:
     """The first copy whose bytes are sound. After a restore, it is in the trash until the cluster starts."""
-    in_place = (machine / name for machine in sorted(folder.glob("machines/*")))
-    for path in chain(in_place, folder.glob(f"machines/*/{TRASH}/*-{name}")):
+    machines = sorted(folder.glob("machines/*"))
+    trashed = (path for each in machines for path in trashed_copies(each, name))
+    for path in chain((each / name for each in machines), trashed):
         with suppress(OSError):
             return cast(IO[bytes], CheckedFile(path.open("rb"), name, on_damage=lambda: None))
     raise BadInput(f"{folder} has no sound copy of {name}.", "put back the folders of its machines.")

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from bondchain.config import keys
 from bondchain.config.cluster import Config, MachineConfig
-from bondchain.launch import one_host
+from bondchain.launch import one_host, this_host
 from bondchain.reference.fingerprint import own_arithmetic
 from bondchain.results.arithmetic import Scope
 from bondchain.runtime.formatting import format_own_folder
@@ -27,7 +27,7 @@ from bondchain.runtime.node import NodeProcess
 from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others
 from bondchain.system.memory import bytes_beside_parent, limit_own_memory, part_of_each_node, total_bytes
-from bondchain.system.supervisor import StopNotice, crash_on_error, supervise
+from bondchain.system.supervisor import StopNotice, crash_on_error, predecessor, supervise
 
 Children = dict[str, Callable[[], object]]  # By name, what each forked process does.
 
@@ -90,6 +90,7 @@ def run_nodes(config: Config, machine: MachineConfig, notice_s: float) -> None:
     notice = StopNotice(names, notice_s)
     memory_bytes = total_bytes() // max(1, machine.nodes)
     supervise(node_children(config, machine, names, memory_bytes, notice, keeps_ports=True), notice=notice)
+    notice.check_has_sufficed(machine.data_dir)
 
 
 def run_coordinator_host(config: Config, name: str) -> None:
@@ -109,13 +110,15 @@ def run_one_host(folder: Path, attached: bool) -> None:
         def be(name: str) -> None:
             one_host.announce(folder, Process(name, role, os.getpid(), machine, str(data_dir)))
             if role == "node":
-                format_own_folder(data_dir, folder)
+                is_first_start = predecessor().exit_code is None
+                format_own_folder(data_dir, folder, is_new=is_first_start and data_dir in new_folders)
             children[name]()
 
         return {name: partial(be, name) for name in children}
 
     config = one_host.load_config(folder)
     keys.generate(config)
+    new_folders = this_host.new_data_folders(config)  # Before any child has made one.
     head = config.coordinators[0]
     # On SIGTERM, runs are first suspended to a checkpoint.
     notice = StopNotice([head.name], one_host.SAVE_WITHIN_S)

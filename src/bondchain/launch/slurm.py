@@ -34,6 +34,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host
 from bondchain.launch.processes import coordinator_child, file_keeper_child, node_children
+from bondchain.launch.this_host import new_data_folders
 from bondchain.runtime.formatting import format_own_folder
 from bondchain.system import files
 from bondchain.system.memory import total_bytes
@@ -226,8 +227,9 @@ def _move_in(folder: Path, host_count: int) -> Config:
     config = replace(config, one_file_system=True)
     (config.keys_dir / "api.crt").unlink(missing_ok=True)  # It names the host.
     keys.generate(config)
+    new_folders = new_data_folders(config)
     for machine in config.machines:
-        format_own_folder(machine.data_dir, folder)
+        format_own_folder(machine.data_dir, folder, is_new=machine.data_dir in new_folders)
     if config.ca_path:  # Researchers cannot look among the keys.
         files.write_whole(folder / "ca.crt", config.ca_path.read_bytes(), mode=0o644)
     config.save(one_host.config_path(folder))

@@ -1,5 +1,6 @@
 """What a command can tell of a cluster from the host on which it runs, without the store."""
 
+import os
 import socket
 from collections.abc import Sequence
 from contextlib import suppress
@@ -69,6 +70,12 @@ def runs_here(config: Config) -> list[str]:
 
 def has_had_jobs(config: Config) -> bool:
     return bool(last_job_here(config) or store_marks(config) or runs_here(config))
+
+
+def new_data_folders(config: Config) -> set[Path]:
+    """Those on which no disk can ever have been mounted with files of the cluster."""
+    has_jobs = has_had_jobs(config)
+    return {each.data_dir for each in config.machines if not (has_jobs and os.path.lexists(each.data_dir))}
 
 
 def _data_folders(config: Config) -> set[Path]:

@@ -28,6 +28,7 @@ from bondchain.reference.state import ChainCheck
 from bondchain.results.members import ListOutline, decode_list
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.store import LEFT_OUT, Read, StoreError, read_history, read_ledger
+from bondchain.runtime.trash import trashed_copies
 from bondchain.schemas.shards import fits_name
 
 HistoryEntry = dict[str, Any]
@@ -292,7 +293,9 @@ def _check_copies(
             if is_spread and not _has_folder_here(config, machine):
                 result.unread_count += 1
                 continue
-            path = config.machine(machine).data_dir / name
+            data_folder = config.machine(machine).data_dir
+            if not _inode_of(path := data_folder / name):  # A restored store takes it back once it starts.
+                path = next((each for each in trashed_copies(data_folder, name) if not _fault_of(each)), path)
             inode = _inode_of(path)
             if inode and (twin := holders.setdefault(inode, machine)) != machine:
                 faults.append((name, machine, f"{name} on {twin} and on {machine} is one and the same file"))

@@ -7,7 +7,7 @@
     RUN/points/<digest>-<size>.3.TAG.LABEL.point     what attempt 3 read at one layer
     identity/...                                     the folder's marks: see cluster/disks.py
     DRAINED                                          the disk may be wiped: see leader/drains.py
-    trash/...                                        the runs of deleted jobs: see runtime/trash.py
+    trash/...                                        what was deleted or pruned: see runtime/trash.py
 
 RUN is a run's full id. TAG is that of the term which named the checkpoint or began the attempt (names.py).
 LINEAGE and the `Label` say enough of the work for another store to adopt it (cluster/leftovers.py). Earlier
@@ -36,6 +36,8 @@ UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has fail
 MARKS = "identity"  # The folder of the marks.
 FRESH = f"{MARKS}/fresh-"  # How the folders of the marks that are renewed begin: see cluster/disks.py.
 FORMATTED = f"{MARKS}/formatted"  # The folder of the mark of `bondchain format`.
+# What that command writes. A leader gives a longer, random mark to a folder that an earlier release has used.
+FORMAT_TEXT = b"formatted"
 LASTING_MARKS = (
     f"{MARKS}/store-",
     f"{MARKS}/machine-",
@@ -105,9 +107,19 @@ def store_mark_folder(store_id: str) -> str:
     return f"{MARKS}/store-{store_id}"
 
 
+def trash_label(job: str, pruner: str) -> str:
+    """The leader knows an entry of a trash by its job, and by the tag of any term that pruned it."""
+    return f"{job}.{pruner}" if pruner else job
+
+
 def is_formatted(marks: Iterable[str]) -> bool:
     """Is the folder with these marks known to be a real disk? See cluster/disks.py."""
     return any(mark.startswith((FORMATTED, store_mark_folder(""))) for mark in marks)
+
+
+def is_vouched_for(marks: Iterable[str]) -> bool:
+    """Has the operator formatted it? An earlier release may have put its marks on a bare mount point."""
+    return any(mark.startswith(FORMATTED) and f"-{len(FORMAT_TEXT)}.mark" in mark for mark in marks)
 
 
 def unsynced_name(name: str) -> str:

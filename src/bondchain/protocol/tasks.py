@@ -326,6 +326,7 @@ class WriteMark(Task):
 
     folder: str
     beside: str = ""  # Write nothing if the folder lacks this file.
+    text: bytes = b""  # In place of random bytes.
 
 
 class RecordDrain(Task):
@@ -349,7 +350,8 @@ class DeleteFolder(Task):
     """It may also name a single file."""
 
     folder: str
-    to_trash: bool = False  # It is a run of a deleted job.
+    to_trash: bool = False  # It is a run of a deleted job, or has been pruned
+    pruner: str = ""  # by the term with this tag.
 
 
 class TakeFromTrash(Task):

@@ -69,7 +69,6 @@ from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust, call
 from bondchain.runtime.revocations import Revocations
-from bondchain.runtime.store import reserve
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
 from bondchain.runtime.store.etcd.start_rules import EtcdPhase
@@ -78,6 +77,7 @@ from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.restored import last_job_to_note, last_job_to_skip
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
+from bondchain.runtime.store_room import RoomForStore
 from bondchain.runtime.tasks import consult_afresh, perform
 from bondchain.runtime.tickets import next_ticket
 from bondchain.runtime.workshop import Workshop, in_child
@@ -159,6 +159,7 @@ class CoordinatorProcess:
         self.workshop = Workshop()
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
+        self._room = RoomForStore(self)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.roster.store_machines = config.store_machines
         holders = (each for each in config.coordinators if each.machine in config.store_machines)
@@ -473,23 +474,12 @@ class CoordinatorProcess:
     def _keep_watching_room(self) -> None:
         while True:
             self._set_aside = stores_set_aside(self.settings.data_dir)  # Here, as a disk may hang.
-            with suppress(OSError):  # While the store lacks room to elect a leader, there is no file keeper.
-                self.disk.trash.make_room(0)
+            self._room.tend()
             with suppress(StoreError):
-                if self._core.term and (room := self._store_room()) != self.roster.store_room:
+                if self._core.term and (room := self._room.of_leader()) != self.roster.store_room:
                     log.warning(room.shortage or "the store has room again")
                     self._feed(room)
             time.sleep(ROOM_EVERY_S)
-
-    def _store_room(self) -> StoreRoom:
-        """A SQLite store is short only of room on its disk. Under a quota, only that tells the trash."""
-        while (room := self.store.room()).shortage and self.config.store == "sqlite":
-            with suppress(OSError):
-                shares_a_disk = self.disk_root.stat().st_dev == self.settings.data_dir.stat().st_dev
-                if shares_a_disk and self.disk.trash.erase_oldest(reserve.MOST_BYTES):
-                    continue
-            break
-        return room
 
     def _keep_comparing_reachability(self) -> None:
         decode = msgspec.msgpack.Decoder(Reachability).decode

@@ -38,8 +38,10 @@ from bondchain.protocol.files import (
 )
 from bondchain.protocol.names import job_number
 from bondchain.runtime.checked_file import CheckedFile
+from bondchain.runtime.disk_room import NO_ROOM, UNCOUNTED_BYTES, room_of
 from bondchain.runtime.hang_timer import HangTimer, ReadHangs, ReadTimer, TimedFile, TimedReads
-from bondchain.runtime.trash import NO_ROOM, Trash, ample_bytes
+from bondchain.runtime.meant_file import MeantFile, changed_by_the_disk
+from bondchain.runtime.trash import Trash
 from bondchain.runtime.watched_file import watched
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import make_folder, sync
@@ -59,7 +61,7 @@ SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
 DRAINED_TEXT = """\
 Every saved file in this folder has been read on two other disks, so the folder may be wiped.
-Its trash, which has only the files of deleted jobs, has not been copied.
+Its trash, which has only what was deleted or pruned, has not been copied.
 No copy here counts until `bondchain machine serve` removes this file.
 drain: {}
 """
@@ -130,10 +132,10 @@ class FileSystem:
 
     def free_bytes(self) -> int:
         """The trash counts as free."""
-        return shutil.disk_usage(self._nearest_folder()).free + self.trash.size_bytes()
+        return min(room_of(self._nearest_folder()).free_bytes + self.trash.size_bytes(), UNCOUNTED_BYTES)
 
     def is_nearly_full(self) -> bool:
-        return self.free_bytes() < ample_bytes(shutil.disk_usage(self._nearest_folder()).total)
+        return self.free_bytes() < room_of(self._nearest_folder()).ample_bytes
 
     def _nearest_folder(self) -> Path:
         return next(path for path in (self.root, *self.root.parents) if path.exists())
@@ -375,8 +377,9 @@ class Disk:
         expected: str = "",
         early_names: list[str] | None = None,
     ) -> str:
-        """Make a file, and return its name. If that is not the `expected` one, the file is not kept.
+        """Make a file, and return its name. It is kept only if the disk gives back what `fill` has written.
 
+        `fill` may be called again after a refusal, and must then write all of it again.
         `early_names` gets the name before the wait for the disk. Until then the file has its `unsynced_name`.
         """
         assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
@@ -393,10 +396,13 @@ class Disk:
         partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:
-                fill(file)
-                name = f"{folder}/{content_name(file, suffix, like=expected)}"
-                if expected not in ("", name):
-                    raise FetchError(f"the copy of {expected} arrived damaged")
+                if expected:
+                    fill(file)
+                    if (name := f"{folder}/{content_name(file, suffix, like=expected)}") != expected:
+                        raise FetchError(f"the copy of {expected} arrived damaged")
+                else:
+                    fill(cast(IO[bytes], meant := MeantFile(file)))
+                    name = f"{folder}/{meant.checked_name(suffix)}"
                 if early_names is not None:
                     self._system.rename(partial, unsynced_name(name))
                     partial = unsynced_name(name)
@@ -416,14 +422,26 @@ class Disk:
             raise
         return name
 
-    def mark(self, folder: str, beside: str = "") -> str:
+    def keep_copy(self, path: Path, folder: str, content: str) -> str:
+        """As `write`, of the file at this path, whose bytes must be those that `content` names."""
+
+        def fill(file: IO[bytes]) -> None:
+            with path.open("rb") as source:
+                shutil.copyfileobj(source, file, CHUNK_BYTES)
+
+        try:
+            return self.write(folder, suffix_of(content), fill, f"{folder}/{content}")
+        except FetchError:
+            raise changed_by_the_disk() from None
+
+    def mark(self, folder: str, beside: str = "", text: bytes = b"") -> str:
         """Returns the mark's name. It writes none if the file `beside` is named, and is not here."""
         if WHOLE_NAME.fullmatch(beside):
             try:
                 self.open(beside).close()
             except (FileNotFoundError, Corrupt):
                 return ""
-        return self.write(folder, ".mark", lambda file: file.write(secrets.token_hex(16).encode()))
+        return self.write(folder, ".mark", lambda file: file.write(text or secrets.token_hex(16).encode()))
 
     def drain_id(self) -> str:
         """Empty if there is no file DRAINED. One that is damaged, or was made by hand, holds all the same."""

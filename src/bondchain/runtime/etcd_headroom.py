@@ -6,25 +6,43 @@ would take what was freed before etcd could. So for everything but etcd, such a 
 """
 
 import errno
+import glob
 import io
 import os
+from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
 from bondchain.config.cluster import Config, MachineConfig
+from bondchain.errors import BadInput
 from bondchain.protocol.files import MARKS
 from bondchain.runtime.disk import FileSystem, NewFile
+from bondchain.runtime.disk_room import room_of
 
 # etcd takes 64 MB for each new file of its log, and holds the older ones for half a minute more.
 HEADROOM_BYTES = 256 * 2**20
+ANY_MACHINE = "any-machine-at-all"
 
 
 def file_system_of(config: Config, machine: MachineConfig) -> FileSystem:
     folders = [each.data_dir for each in config.coordinators if each.machine == machine.name]
     if config.store == "etcd" and folders:
-        return _FileSystemBesideEtcd(machine.data_dir, folders)
-    return FileSystem(machine.data_dir)
+        system: FileSystem = _FileSystemBesideEtcd(machine.data_dir, folders)
+    else:
+        system = FileSystem(machine.data_dir)
+    system.trash.other_data_folders = partial(_data_folders, config)
+    return system
+
+
+def _data_folders(config: Config) -> Iterator[Path]:
+    """Those of the machines that the cluster's file lists, and any that its defaults give to others."""
+    yield from (each.data_dir for each in config.machines)
+    with suppress(BadInput, OSError):
+        folder = config.machine(ANY_MACHINE).data_dir.absolute()
+        if ANY_MACHINE in (pattern := glob.escape(str(folder.relative_to(folder.anchor)))):
+            yield from Path(folder.anchor).glob(pattern.replace(ANY_MACHINE, "*"))
 
 
 class _FileSystemBesideEtcd(FileSystem):
@@ -39,7 +57,7 @@ class _FileSystemBesideEtcd(FileSystem):
         if name.startswith(f"{MARKS}/") or not self._shares_a_disk(file):
             return file
         with file:  # The duplicate keeps its lock.
-            return NewFile(_FileThatLeavesRoom(os.dup(file.fileno()), "r+"), self.changes, self.trash)
+            return NewFile(_FileThatLeavesRoom(os.dup(file.fileno()), self.root), self.changes, self.trash)
 
     def _shares_a_disk(self, file: IO[bytes]) -> bool:
         """It is asked each time, since either folder may be mounted late."""
@@ -51,10 +69,12 @@ class _FileSystemBesideEtcd(FileSystem):
 
 
 class _FileThatLeavesRoom(io.FileIO):
+    def __init__(self, handle: int, folder: Path) -> None:
+        super().__init__(handle, "r+")
+        self._folder = folder
+
     def write(self, data: Any, /) -> int:
-        disk = os.fstatvfs(self.fileno())
-        tells_its_size = disk.f_blocks > 0
-        if tells_its_size and disk.f_bavail * disk.f_frsize - memoryview(data).nbytes < HEADROOM_BYTES:
+        if room_of(self._folder).free_bytes - memoryview(data).nbytes < HEADROOM_BYTES:
             raise OSError(
                 errno.ENOSPC, f"No space left but the {HEADROOM_BYTES >> 20} MiB that are kept for etcd"
             )

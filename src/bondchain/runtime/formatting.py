@@ -7,7 +7,14 @@ from collections.abc import Collection
 from pathlib import Path
 
 from bondchain.errors import BadInput
-from bondchain.protocol.files import FORMATTED, LASTING_MARKS, WHOLE_NAME, folder_of, is_formatted
+from bondchain.protocol.files import (
+    FORMAT_TEXT,
+    FORMATTED,
+    LASTING_MARKS,
+    WHOLE_NAME,
+    is_formatted,
+    is_vouched_for,
+)
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.system.files import make_folder
 
@@ -33,7 +40,7 @@ def format_folder(folder: Path) -> bool:
         if os.geteuid() == 0 and (folder if folder.exists() else folder.parent).stat().st_uid != 0:
             fix = "format it as the user who runs the nodes, or they could not write there."
             raise BadInput(f"{folder} does not belong to root.", fix)
-        if FORMATTED in map(folder_of, marks_in(folder)):
+        if is_vouched_for(marks_in(folder)):
             return False
         make_folder(folder, 0o700)  # One that exists keeps its mode, as it may be named by mistake.
         _write_mark(folder)
@@ -42,10 +49,15 @@ def format_folder(folder: Path) -> bool:
     return True
 
 
-def format_own_folder(folder: Path, cluster_folder: Path) -> None:
-    """For a cluster that lives in one folder. A link that leads out of that may be to a bare mount point."""
+def format_own_folder(folder: Path, cluster_folder: Path, is_new: bool = False) -> None:
+    """For a cluster that lives in one folder, unless the data folder may be a bare mount point.
+
+    It may be one if a link leads out to it, or if it is there with nothing mounted on it, and is not new.
+    """
     try:
-        if folder.resolve().is_relative_to(cluster_folder.resolve()) and not is_formatted(marks_in(folder)):
+        is_inside = folder.resolve().is_relative_to(cluster_folder.resolve())
+        is_a_disk = is_new or not folder.exists() or folder.is_mount()
+        if is_inside and is_a_disk and not is_vouched_for(marks_in(folder)):
             _write_mark(folder)
     except OSError as error:  # The node starts all the same, and status tells of its disk.
         log.warning("cannot format %s: %s", folder, error)
@@ -53,7 +65,7 @@ def format_own_folder(folder: Path, cluster_folder: Path) -> None:
 
 def _write_mark(folder: Path) -> None:
     """Its bytes are fixed, so that all the nodes of a machine, which start at once, write the same file."""
-    Disk(FileSystem(folder)).write(FORMATTED, ".mark", lambda file: file.write(b"formatted"))
+    Disk(FileSystem(folder)).mark(FORMATTED, text=FORMAT_TEXT)
 
 
 class FormatReminder:

@@ -143,13 +143,18 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.FetchFile(transfer, is_listed):
             disk.obtain(transfer, is_listed)
             return _summary_of(transfer.name, disk) if transfer.must_summarise else None
-        case tasks.WriteMark(folder, beside):
-            return disk.mark(folder, beside)
-        case tasks.DeleteFolder(run, to_trash=True):
+        case tasks.WriteMark(folder, beside, text):
+            return disk.mark(folder, beside, text)
+        case tasks.DeleteFolder(run, to_trash=True, pruner=""):
             disk.trash.put(run)
+        case tasks.DeleteFolder(path, to_trash=True, pruner=pruner):
+            disk.trash.put(path, pruner)
+            disk.delete(path)  # For the folders that this has left empty.
         case tasks.DeleteFolder(folder):
             disk.delete(folder)
         case tasks.TakeFromTrash(jobs):
+            if disk.drain_id():
+                disk.end_drain()  # The disk may be about to hold the only copies.
             disk.trash.take_back(jobs)
         case tasks.TendTrash():
             disk.trash.tend()

@@ -1,198 +1,282 @@
-"""A data folder's trash, where the files of deleted jobs wait in case a copy of the store still names them.
+"""A data folder's trash, where deleted and pruned files wait in case a copy of the store still names them.
 
-    trash/SERIAL-DATE-BYTES-RUN/     the run's folder, as it was less working copies and half-written files
+Files get here by one rename, so a crash leaves them in one place or the other. Anybody may remove an entry
+(trash_entries.py) at any time, or copy it into the trash of another data folder. The leader orders what goes
+in and what comes back: see protocol/leader/tidying.py.
 
-A run gets here by one rename, so a crash leaves it in one place or the other, and nothing but the names has
-to be kept. SERIAL says which entry is the oldest, whatever the clock has done. DATE is in seconds since 1970.
-Anybody may remove an entry at any time, or copy it into the trash of another data folder.
+The trash counts as free room, so it *gives way*: before each large write, once a second, and when a write is
+refused all the same, as under a quota. It does so
 
-The trash counts as free room. So it *gives way*, oldest first, to keep some room unused at all times: before
-each large write, once a second, and when a write is refused all the same, as under a quota.
-The leader orders what goes in and what comes back: see protocol/leader/tidying.py.
+    - only for a shortage that a refusal or a plausible count shows (disk_room.py), and while that helps;
+    - never for what the serving store has, and so not before the process knows what that is;
+    - oldest first among all data folders that share their room.
 """
 
-import errno
+import heapq
 import os
-import re
 import shutil
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from bondchain.protocol.files import PARTIAL, TRASH
-from bondchain.protocol.names import job_of
+from bondchain.protocol.files import (
+    DAMAGED,
+    PARTIAL,
+    TRASH,
+    UNREADABLE,
+    WHOLE_NAME,
+    run_of,
+    store_mark_folder,
+)
+from bondchain.runtime.disk_room import NO_ROOM, room_of, share_their_room
+from bondchain.runtime.trash_entries import Entry, TrashFolder
+from bondchain.schemas.shards import fits_name
 
 STAYS_S = 30 * 24 * 3600.0
 WRONG_DATE_LASTS_S = 24 * 3600.0  # An entry goes for its age only once the date has said so for this long.
-AMPLE_FREE_BYTES, AMPLE_FREE_SHARE = 2**30, 0.1  # A disk with less than both is nearly full.
-AMPLE_FREE_INODES = 2**16  # The same share holds for these.
-NO_ROOM = errno.ENOSPC, errno.EDQUOT
-LIST_AGAIN_S = 30.0  # A folder's time of change is too coarse to show every change by another process.
+WORD_LASTS_S = 3.0  # A leader repeats it several times a second. After a silence, another store may serve.
+LEAST_NEW_SHORTAGE_BYTES = 2**20  # A count drifts by less, as logs grow.
 
-_ENTRY = re.compile(r"(\d{1,18})-(\d{1,18})-(\d{1,18})-(r\d[\w-]{0,199})", re.ASCII)
+IsWanted = Callable[[str], bool]  # Given the label of an entry: would the serving store take it back?
 
 
-class _TrashedRun(NamedTuple):
-    serial: int
-    deleted_at: int
+class _Lack(NamedTuple):
+    """Of the room that should stay free. The bytes are negative if there is more."""
+
     size_bytes: int
-    run: str
-    name: str
-
-
-class _Contents(NamedTuple):
-    """As last listed. A trash may have 100,000 entries, and is asked about several times a second."""
-
-    entries: dict[str, _TrashedRun]  # By name, oldest first.
-    jobs: frozenset[str] = frozenset()
-    size_bytes: int = 0
-
-
-def ample_bytes(total_bytes: int) -> int:
-    return min(AMPLE_FREE_BYTES, int(AMPLE_FREE_SHARE * total_bytes))
+    inodes: int
 
 
 class Trash:
     """Any thread of any process may use it. Calls block, and raise OSError."""
 
     def __init__(self, root: Path) -> None:
-        self._root, self._folder = root, root / TRASH
+        self._root, self._own = root, TrashFolder(root / TRASH)
         self.least_unused_bytes = 0  # For a store on the same disk that needs more than is ample for files.
-        self._known = _Contents({})
-        self._last_serial = 0
-        self._listed: tuple[int, float] | None = None  # The folder's time of change then, and our own time.
+        self.other_data_folders: Callable[[], Iterable[Path]] = tuple  # Those that this host may see.
+        # It gives None while this process cannot tell what the store has. A coordinator puts its own here.
+        self.ask_the_store: Callable[[], IsWanted | None] = self._as_the_leader_said
+        self._is_unwanted_until_s = -float("inf")
+        self._coming_back: set[str] = set()  # The labels that we have been asked for, and have yet to return.
+        self._others: dict[Path, TrashFolder] = {}
         self._old_since_s: dict[str, float] = {}
+        self._in_vain: tuple[_Lack, int] | None = (
+            None  # What lacked after so many bytes had gone for nothing.
+        )
 
-    def put(self, run: str) -> None:
-        """Move the run's folder here. Where not even that finds room, erase it."""
-        source = self._root / run
-        shutil.rmtree(source / "work", ignore_errors=True)
-        for partial in source.glob(f"*/*{PARTIAL}"):
-            partial.unlink(missing_ok=True)
-        if not (sizes_bytes := _sizes_of_files(source)):
-            shutil.rmtree(source, ignore_errors=True)
+    def hear_leader(self, may_erase: bool) -> None:
+        """Call it for all orders. It does not block."""
+        self._is_unwanted_until_s = time.monotonic() + WORD_LASTS_S if may_erase else -float("inf")
+
+    def put(self, path: str, pruner: str = "") -> None:
+        """Move here a deleted run's folder, or a folder or file of a run that the term `pruner` lets go.
+
+        Where not even that finds room in an empty trash, erase it.
+        """
+        run, source = run_of(path), self._root / path
+        if path in (run, f"{run}/work"):
+            shutil.rmtree(self._root / run / "work", ignore_errors=True)
+        if not (sizes_bytes := _sizes_of_whole_files(source)):
+            _remove(source)
             return
-        known = (self._known if self._known.entries else self._contents()).entries.values()
-        newest_serial = next((each.serial for each in reversed(known)), 0)
-        self._last_serial = serial = max(self._last_serial, newest_serial) + 1
-        deleted_at = max(time.time(), source.stat().st_mtime, 0)  # The clock may have been put back.
-        try:
-            self._folder.mkdir(exist_ok=True)
-            source.rename(self._folder / f"{serial:09}-{deleted_at:.0f}-{sum(sizes_bytes)}-{run}")
-        except OSError as error:
-            if error.errno not in NO_ROOM:
-                raise
-            if self.erase_oldest(1):
-                self.put(run)
-            else:
-                shutil.rmtree(source)
-        self._listed = None
+        entry = self._own.new_entry(run, pruner, sum(sizes_bytes), source.stat().st_mtime)
+        target = entry / Path(path).relative_to(run)
+        while True:
+            try:
+                self._own.path.mkdir(exist_ok=True)
+                target.parent.mkdir(parents=True, exist_ok=True)
+                source.rename(target)
+                break
+            except OSError as error:
+                if error.errno not in NO_ROOM or self.ask_the_store() is None:
+                    raise
+                shutil.rmtree(entry, ignore_errors=True)
+                if not self.erase_oldest(1):
+                    _remove(source)
+                    break
+        self._own.note_change()
 
-    def take_back(self, jobs: Collection[str]) -> None:
-        """Put all files of these jobs where they were. If that is broken off, the rest is still here."""
-        self._listed = None
-        for entry in (each for each in self._entries() if job_of(each.run) in jobs):
-            for folder, _, names in os.walk(self._folder / entry.name, onerror=_raise_unless_missing):
-                home = self._root / entry.run / Path(folder).relative_to(self._folder / entry.name)
+    def take_back(self, labels: Collection[str]) -> None:
+        """Put all files with these labels where they were. If that is broken off, the rest is still here."""
+        self._coming_back.update(labels)
+        self._own.note_change()
+        for entry in [each for each in self._entries() if each.label in labels]:
+            for folder, _, names in os.walk(entry.path, onerror=_raise_unless_missing):
                 for name in names:
-                    home.mkdir(parents=True, exist_ok=True)
-                    if not (home / name).exists():  # One that is there may be the sounder copy.
-                        Path(folder, name).rename(home / name)
+                    trashed = Path(folder, name)
+                    self._take_back_file(trashed, f"{entry.run}/{trashed.relative_to(entry.path)}")
             with suppress(FileNotFoundError):
-                shutil.rmtree(self._folder / entry.name)
-            self._listed = None
+                shutil.rmtree(entry.path)
+            self._own.note_change()
+        self._coming_back.difference_update(labels)
+
+    def _take_back_file(self, trashed: Path, listed: str) -> None:
+        """Of two copies, the one that is in place stays, unless only the other is sound."""
+        home, name = self._root / listed, listed.removesuffix(UNREADABLE).removesuffix(DAMAGED)
+        home.parent.mkdir(parents=True, exist_ok=True)
+        if home.exists():
+            with suppress(OSError):
+                if not WHOLE_NAME.fullmatch(name) or _is_sound(home, name):
+                    return
+            if not _is_sound(trashed, name):
+                return
+        trashed.replace(home)
 
     def jobs(self) -> frozenset[str]:
-        return self._contents().jobs
+        """The labels of the entries: see `trash_label`."""
+        return self._own.contents().labels
 
     def size_bytes(self) -> int:
-        return self._contents().size_bytes
+        return self._own.contents().size_bytes
+
+    def shared_size_bytes(self) -> int:
+        """With the other trashes that give way to a write here."""
+        return sum(each.contents().size_bytes for each in self._folders())
 
     def spare_bytes(self) -> int | None:
         """How much can be written before the trash has to give way. None if it is empty."""
-        return max(0, self._unused()[0]) if self._entries() else None
+        return max(0, -self._lack(0).size_bytes) if self._entries() else None
 
     def tend(self) -> None:
         """Erase what has had its time, and then as much as the disk needs."""
         now_s, last_date = time.monotonic(), time.time() - STAYS_S
         old = [each for each in self._entries() if each.deleted_at < last_date]
         self._old_since_s = {each.name: self._old_since_s.get(each.name, now_s) for each in old}
-        for entry in old:
-            if now_s - self._old_since_s[entry.name] >= WRONG_DATE_LASTS_S:
-                self._erase(entry)
+        due = (each for each in old if now_s - self._old_since_s[each.name] >= WRONG_DATE_LASTS_S)
+        for entry in self._unwanted(due, self.ask_the_store()):
+            self._erase(entry)
         self.make_room(0)
 
     def make_room(self, needed_bytes: int) -> None:
-        """Give way until so many bytes can be written, and the disk is still not nearly full."""
+        """Give way until so many bytes can be written, and the disk is still not nearly full.
 
-        def is_short() -> bool:
-            unused_bytes, unused_inodes = self._unused()
-            return unused_bytes < needed_bytes or unused_inodes < 0
+        An older entry of another machine is left to that machine, and counted as gone.
+        """
+        with suppress(FileNotFoundError):  # The data folder has vanished.
+            if self._entries() and self._is_short(self._lack(needed_bytes)):
+                # Listed first, so that what another machine erases meanwhile is not erased here once more.
+                queue = self._unwanted(self._oldest_first(), self.ask_the_store())
+                self._erase_for_counts(queue, needed_bytes)
 
-        with suppress(FileNotFoundError):  # There is no trash.
-            for entry in self._entries() if is_short() else ():
-                self._erase(entry)
-                if not is_short():
-                    return
-
-    def erase_oldest(self, wanted_bytes: int) -> bool:
-        """Give way by so much, whatever the disk says of its room. Returns whether anything was erased."""
-        self._listed, has_erased = None, False
-        for entry in self._entries():
+    def erase_oldest(self, wanted_bytes: int, is_wanted: IsWanted | None = None) -> bool:
+        """After a refused write, give way by so much. Returns whether anything was erased."""
+        for folder in self._own, *self._others.values():
+            folder.note_change()
+        has_erased = False
+        for entry in self._unwanted(self._oldest_first(), is_wanted or self.ask_the_store()):
             if self._erase(entry):
                 has_erased, wanted_bytes = True, wanted_bytes - entry.size_bytes
                 if wanted_bytes <= 0:
                     break
         return has_erased
 
-    def _erase(self, entry: _TrashedRun) -> bool:
+    def _erase_for_counts(self, queue: Iterable[Entry], needed_bytes: int) -> None:
+        """No more goes than should suffice, as a count may show a gain late or, under a snapshot, never."""
+        first = lack = self._lack(needed_bytes)
+        erased_bytes = others_bytes = others_count = 0
+        for entry in queue:
+            lacking_bytes = min(lack.size_bytes, first.size_bytes - erased_bytes)
+            if lacking_bytes <= others_bytes and lack.inodes <= others_count:
+                break
+            if entry.trash != self._own.path:
+                others_bytes, others_count = others_bytes + entry.size_bytes, others_count + 2
+            elif self._erase(entry):
+                before, lack = lack, self._lack(needed_bytes)
+                erased_bytes += max(1, entry.size_bytes)
+                if lack == before or (lacking_bytes <= others_bytes and lack.inodes == before.inodes):
+                    break
+        if erased_bytes:
+            has_gained = lack.size_bytes < first.size_bytes or lack.inodes < first.inodes
+            self._in_vain = None if has_gained else (self._lack(0), erased_bytes)
+
+    def _is_short(self, lack: _Lack) -> bool:
+        """Where erasing has gained nothing, only a count that has moved since is a reason to try again."""
+        if lack.size_bytes <= 0 and not lack.inodes:
+            return False
+        if not (in_vain := self._in_vain):
+            return True
+        (then, erased_bytes), now = in_vain, self._lack(0)
+        has_gain_shown = then.size_bytes - now.size_bytes >= erased_bytes / 2
+        is_worse = now.size_bytes - then.size_bytes >= max(erased_bytes, LEAST_NEW_SHORTAGE_BYTES)
+        return has_gain_shown or is_worse or now.inodes != then.inodes
+
+    def _lack(self, needed_bytes: int) -> _Lack:
+        room = room_of(self._root)
+        kept_bytes = max(room.ample_bytes, self.least_unused_bytes)
+        return _Lack(kept_bytes + needed_bytes - room.free_bytes, room.lacking_inodes)
+
+    def _as_the_leader_said(self) -> IsWanted | None:
+        return (lambda _: False) if time.monotonic() < self._is_unwanted_until_s else None
+
+    def _unwanted(self, entries: Iterable[Entry], is_wanted: IsWanted | None) -> Iterator[Entry]:
+        for entry in entries:
+            if is_wanted is None:
+                return
+            if not (entry.label in self._coming_back or is_wanted(entry.label)):
+                yield entry
+
+    def _erase(self, entry: Entry) -> bool:
         """One that cannot be erased must not keep the later ones from going."""
-        shutil.rmtree(self._folder / entry.name, ignore_errors=True)
-        self._listed = None
-        return not os.path.lexists(self._folder / entry.name)
+        shutil.rmtree(entry.path, ignore_errors=True)
+        self._others.get(entry.trash, self._own).note_change()
+        return not os.path.lexists(entry.path)
 
-    def _unused(self) -> tuple[int, int]:
-        """The bytes and the inodes that are free beyond what is ample. Some file systems count neither."""
-        disk = os.statvfs(self._folder)
-        kept_bytes = max(ample_bytes(disk.f_blocks * disk.f_frsize), self.least_unused_bytes)
-        unused_bytes = disk.f_bavail * disk.f_frsize - kept_bytes if disk.f_blocks else 2**60
-        return unused_bytes, disk.f_favail - min(AMPLE_FREE_INODES, int(AMPLE_FREE_SHARE * disk.f_files))
+    def _entries(self) -> Collection[Entry]:
+        return self._own.contents().entries.values()
 
-    def _entries(self) -> Collection[_TrashedRun]:
-        return self._contents().entries.values()
+    def _oldest_first(self) -> Iterator[Entry]:
+        return heapq.merge(*[each.contents().entries.values() for each in self._folders()])
 
-    def _contents(self) -> _Contents:
-        """A trash that cannot be read is taken for empty, as no serving store needs it yet."""
-        try:
-            changed_ns, now_s, listed = self._folder.stat().st_mtime_ns, time.monotonic(), self._listed
-            if not (listed and listed[0] == changed_ns and now_s - listed[1] < LIST_AGAIN_S):
-                known, names = self._known.entries, os.listdir(self._folder)  # noqa: PTH208 - it may have 100,000
-                entries = sorted(filter(None, (known.get(name) or _parse(name) for name in names)))
-                self._known = _Contents(
-                    {each.name: each for each in entries},
-                    frozenset(job_of(each.run) for each in entries),
-                    sum(each.size_bytes for each in entries),
-                )
-                self._listed = changed_ns, now_s
-        except OSError:
-            return _Contents({})
-        return self._known
+    def _folders(self) -> list[TrashFolder]:
+        """Ours, and those of the same store that share its room. Any may be mounted late."""
+        found, own_root, own_stores = [self._own], self._root.resolve(), _stores_of(self._root)
+        for root in sorted({each.resolve() for each in self.other_data_folders()} - {own_root}):
+            with suppress(OSError):
+                if share_their_room(own_root, root / TRASH) and len(own_stores | _stores_of(root)) <= 1:
+                    found.append(self._others.setdefault(root / TRASH, TrashFolder(root / TRASH)))
+        return found
 
 
-def _parse(name: str) -> _TrashedRun | None:
-    found = _ENTRY.fullmatch(name)
-    return _TrashedRun(int(found[1]), int(found[2]), int(found[3]), found[4], name) if found else None
+def trashed_copies(data_folder: Path, name: str) -> Iterator[Path]:
+    """Where a saved file may lie between a restore and the next start."""
+    run, _, rest = name.partition("/")
+    for entry in f"*-{run}", f"*-{run}.*":
+        yield from sorted(data_folder.glob(f"{TRASH}/{entry}/{rest}"))
 
 
-def _sizes_of_files(folder: Path) -> list[int]:
+def _stores_of(root: Path) -> set[str]:
+    with suppress(OSError):
+        return {each.name for each in root.glob(store_mark_folder("*"))}
+    return set()
+
+
+def _is_sound(path: Path, name: str) -> bool:
+    with path.open("rb") as file:
+        return fits_name(file, name)
+
+
+def _sizes_of_whole_files(source: Path) -> list[int]:
+    """It removes the half-written ones."""
+    paths = [source] if source.is_file() else []
+    for parent, _, names in () if paths else os.walk(source, onerror=_raise_unless_missing):
+        paths += (Path(parent, name) for name in names)
     sizes_bytes = []
-    for parent, _, names in os.walk(folder, onerror=_raise_unless_missing):
-        for name in names:
-            with suppress(FileNotFoundError):  # A late write has just renamed it.
-                sizes_bytes.append(os.lstat(f"{parent}/{name}").st_size)
+    for path in paths:
+        with suppress(FileNotFoundError):  # A late write has just renamed it.
+            if path.name.endswith(PARTIAL):
+                path.unlink()
+            else:
+                sizes_bytes.append(path.lstat().st_size)
     return sizes_bytes
+
+
+def _remove(path: Path) -> None:
+    if path.is_dir():
+        shutil.rmtree(path, ignore_errors=True)
+    else:
+        path.unlink(missing_ok=True)
 
 
 def _raise_unless_missing(error: OSError) -> None:

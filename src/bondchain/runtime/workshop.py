@@ -22,7 +22,7 @@ from typing import Any, TypeVar
 import psutil
 
 from bondchain.protocol.files import size_of
-from bondchain.runtime.trash import NO_ROOM
+from bondchain.runtime.disk_room import NO_ROOM
 from bondchain.schemas.refusals import Refused
 from bondchain.system import children
 from bondchain.system.memory import total_bytes

@@ -1,10 +1,8 @@
 """From the parts of an upload to the spec of a job, and the checked files that it names."""
 
-import shutil
 import time
 from contextlib import suppress
-from dataclasses import dataclass
-from functools import partial
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,7 +29,7 @@ from bondchain.results.unused_noise import model_misses_all_gates
 from bondchain.runtime.disk import Disk
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Refused
-from bondchain.schemas.shards import Shard, content_of
+from bondchain.schemas.shards import Shard, content_name, content_of
 from bondchain.schemas.submission import Submission
 from bondchain.service.compiling.followers import Compilers
 from bondchain.service.compiling.tasks import CompileCircuit, CompileList, ListShots
@@ -64,6 +62,7 @@ class Preparation:
     identity: str  # The job's seeds follow from it.
     limits: options.CompileLimits
     stored: Spec | None  # Of the job that has the submission's key. No new job can then come of it.
+    _taken_as_sent: dict[Path, Path] = field(default_factory=dict)  # The part that each such file came as.
 
     def spec(self) -> Spec:
         began_s, parts = time.monotonic(), self.upload.parts
@@ -108,6 +107,7 @@ class Preparation:
     def _of_circuit(self, given: GivenState | None, bra: GivenState | None) -> Spec:
         submission, path = self.submission, self.upload.folder / "program"
         header = _take_as_it_is(self.upload.only("circuit"), path) if self._is_trusted else None
+        self._taken_as_sent = {path: self.upload.only("circuit")} if header else {}
         header, depends_on_host = (header, False) if header else self._compile(path, given, bra)
         compiled_with = own_arithmetic() if depends_on_host else ""
         digests = (each.survey.digest if each else "" for each in (given, bra))
@@ -174,7 +174,8 @@ class Preparation:
             )
         programs, members = self.upload.only("circuit"), self.upload.only("members")
         if self._is_trusted:
-            outline = ListOutline.of(decode_list(members.read_bytes()))
+            outline = ListOutline.of(decode_list(self.upload.read(members)))
+            self._taken_as_sent = {programs: programs, members: members}
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, self.upload.folder / "program"
@@ -277,10 +278,15 @@ class Preparation:
 
     def _keep(self, path: Path, suffix: str) -> str:
         """Likewise for a checked file, which is then removed from its old place."""
-        with path.open("rb") as file:
-            name = self.disk.write(self.folder, suffix, partial(shutil.copyfileobj, file))
+        sent_as = self._taken_as_sent.get(path)
+        if sent_as:
+            content = f"{self.upload.hashers[sent_as].hexdigest()}-{path.stat().st_size}{suffix}"
+        else:
+            with path.open("rb") as file:
+                content = content_name(file, suffix)
+        self.disk.keep_copy(path, self.folder, content)
         path.unlink()
-        return content_of(name)
+        return content
 
 
 def _take_as_it_is(program: Path, out: Path) -> Header | None:

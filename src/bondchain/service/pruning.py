@@ -1,4 +1,4 @@
-"""`store prune`: erasing leftovers and strays at an operator's word. See protocol/leader/tidying.py."""
+"""`store prune`: leftovers and strays go at an operator's word. See protocol/leader/tidying.py."""
 
 import time
 from collections.abc import Callable
@@ -16,7 +16,7 @@ POLL_S = 0.01
 
 
 def prune(process: CoordinatorProcess, wanted: Pruning, ticket: Ticket | None) -> Pruned:
-    """Erase what is on the disks now. Nothing of the command lasts, so it never meets later files."""
+    """Let go of what is on the disks now. Nothing of the command lasts, so it never meets later files."""
     roster = process.roster
     _wait_until(process, lambda term: term.tidier.has_seen_all)
     with process.leading() as term:
@@ -34,7 +34,7 @@ def prune(process: CoordinatorProcess, wanted: Pruning, ticket: Ticket | None) -
     is_finished = True
     if not wanted.dry_run:
         if any(chosen.values()):
-            process.ask(Prune(chosen), ticket)
+            process.ask(Prune(chosen, to_trash=not wanted.only_made_up_for), ticket)
         is_finished = _wait_until(process, lambda term: not term.tidier.is_erasing(job))
     kept = _all_of(*found) - _all_of(leftovers, strays)
     return Pruned(

@@ -29,7 +29,7 @@ from bondchain.protocol.names import job_number
 from bondchain.readout.request import MAX_TEXT
 from bondchain.reference.state import StateSurvey
 from bondchain.runtime.coordinator import CoordinatorProcess
-from bondchain.runtime.trash import NO_ROOM
+from bondchain.runtime.disk_room import NO_ROOM
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.submission import Submission
@@ -43,7 +43,7 @@ from bondchain.service.phases import Phases
 from bondchain.service.preparing import Preparation
 from bondchain.service.same_job import as_job_with_its_key
 from bondchain.service.tokens import OPERATOR
-from bondchain.service.upload import BeyondShare, DiskShare, Upload, check_size, receive
+from bondchain.service.upload import COPIES_OF_UPLOAD, BeyondShare, DiskShare, Upload, check_size, receive
 from bondchain.system.shortage import packed
 
 FORM = {
@@ -58,7 +58,9 @@ UNDER_WAY_PER_USER = 16
 MOST_VALUES = 2**20  # In the settings. A request's own limits allow fewer, and decoding holds up the leader.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 LOOK_FOR_STATES_EVERY_S = 2.0  # Meanwhile. Each look goes through all files of the runs that kept them.
-ROOM_FOR_ANOTHER_TRY_BYTES = 2**26  # The trash gives way by this much when a write has exceeded a quota.
+# When a write is refused, the trash gives way by as much as the upload should need, and at least by this. For
+# each further refusal before a submission is confirmed, it gives four times as much.
+ROOM_FOR_ANOTHER_TRY_BYTES = 2**20
 REMEMBERED_UPLOADS = 256
 REMEMBERED_IDENTITIES = 4096
 
@@ -156,6 +158,7 @@ class Submissions:
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
         self._folder = process.scratch_folder
+        self._given_way_bytes = 0  # By the trash, at the last refusal since a submission was confirmed.
         self.disk_probe = DiskProbe(
             process.disk_root / self._folder, self._threads, process.file_system.changes
         )
@@ -173,15 +176,18 @@ class Submissions:
 
     async def submit(self, caller: Caller, request: Request) -> str:
         """Return the job's id, once its inputs are durable."""
-        may_be_queued = asyncio.Event()
+        may_be_queued, given_way_bytes = asyncio.Event(), self._given_way_bytes
         try:
-            return await self.disk_probe.guard(partial(self._submit, caller, request, may_be_queued))
+            job = await self.disk_probe.guard(partial(self._submit, caller, request, may_be_queued))
         except CompilerLost as error:
             raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
-            erase = partial(self._process.disk.trash.erase_oldest, ROOM_FOR_ANOTHER_TRY_BYTES)
+            upload_bytes = COPIES_OF_UPLOAD * int(request.headers.get("content-length", 0))
+            wanted_bytes = max(ROOM_FOR_ANOTHER_TRY_BYTES, upload_bytes, 4 * given_way_bytes)
+            erase = partial(self._process.disk.trash.erase_oldest, wanted_bytes)
             was_refused_by_the_disk = error.errno in NO_ROOM and not isinstance(error, BeyondShare)
             if was_refused_by_the_disk and await asyncio.wrap_future(self._threads.submit(erase)):
+                self._given_way_bytes = wanted_bytes
                 raise NotLeader("the leader's disk was full, and its trash has made room") from None
             self._process.note_unwritten_submission()
             if reason := self._process.better_candidate:
@@ -196,6 +202,8 @@ class Submissions:
                 f"{self._process.settings.machine} cannot write the submission to its disk: "
                 f"{cause}{error.strerror or error}. Nothing was queued; tell the operator, and try again"
             ) from None
+        self._given_way_bytes = 0
+        return job
 
     async def survey(self, caller: Caller, run: str) -> StateSurvey:
         """Of the state that this run has kept. It waits for its turn as a submission does."""
@@ -291,7 +299,7 @@ class Submissions:
         if unknown := upload.parts.keys() - FORM.keys():
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
-        submission = _decode_submission(upload.only("submission").read_bytes())
+        submission = _decode_submission(upload.read(upload.only("submission")))
         if submission.request.start_bits and (submission.start_from or "state" in upload.parts):
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:

@@ -3,7 +3,6 @@
 import asyncio
 import errno
 import re
-import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -14,6 +13,8 @@ from multipart import MultipartError, MultipartSegment, PushMultipartParser, par
 from starlette.requests import Request
 
 from bondchain.errors import BadInput
+from bondchain.runtime.disk_room import room_of
+from bondchain.runtime.meant_file import changed_by_the_disk
 from bondchain.runtime.trash import Trash
 from bondchain.schemas.refusals import Busy, TooLarge
 
@@ -54,6 +55,12 @@ class Upload:
         finally:
             self.check(filter(Path.exists, self.parts.get("circuit", ())))
 
+    def read(self, path: Path) -> bytes:
+        """A part, as it was sent. Raises OSError if the disk gives anything else."""
+        if blake3(data := path.read_bytes()).digest() != self.hashers[path].digest():
+            raise changed_by_the_disk()
+        return data
+
     def check(self, paths: Iterable[Path]) -> None:
         for path in paths:
             hasher = blake3()
@@ -61,7 +68,7 @@ class Upload:
                 while piece := file.read(2**20):
                     hasher.update(piece)
             if hasher.digest() != self.hashers[path].digest():
-                raise OSError(errno.EIO, "it gave back other bytes than were written")
+                raise changed_by_the_disk()
 
 
 def check_size(size: int, most_bytes: float) -> None:
@@ -88,7 +95,9 @@ class DiskShare:
 
     def check_room(self, more_bytes: int) -> None:
         own_bytes, held_bytes = self._held.get(self.folder, 0), sum(self._held.copy().values())
-        free_bytes = shutil.disk_usage(self.folder).free + self._trash.size_bytes()
+        free_bytes = room_of(self.folder).free_bytes
+        if (free_bytes + held_bytes) // COPIES_OF_UPLOAD < held_bytes + more_bytes:
+            free_bytes += self._trash.shared_size_bytes()
         allowed_bytes = (free_bytes + held_bytes) // COPIES_OF_UPLOAD
         if own_bytes + more_bytes > allowed_bytes:
             raise BeyondShare(errno.ENOSPC, "too little space is left")

@@ -98,12 +98,24 @@ class StopNotice:
 
     def is_over(self) -> bool:
         """It has been given, and all are ready or their time is up."""
-        late = [name for name, place in self._places.items() if not self._flags[place]]
+        late = self._late()
         if not self.is_given or (late and self.left_s):
             return False
         if late:
             warn_of_early_stop(late)
         return True
+
+    def check_has_sufficed(self, data_folder: Path) -> None:
+        """Once the children have ended. Raises BadInput if their time was up before they were ready."""
+        if self.is_given and not self.left_s and (late := self._late()):
+            raise BadInput(
+                f"the notice ran out before {', '.join(late)} had handed over, for want of time or of room "
+                f"on the machines that stay. {data_folder} may have the last copies of some files.",
+                "keep that folder, and start the machine again when it can be.",
+            )
+
+    def _late(self) -> list[str]:
+        return [name for name, place in self._places.items() if not self._flags[place]]
 
 
 def warn_of_early_stop(names: Collection[str]) -> None:

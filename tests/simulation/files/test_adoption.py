@@ -160,6 +160,27 @@ def test_a_restore_and_its_undoing_cost_no_work_though_full_disks_have_lost_what
         told.finish()
 
 
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_what_stands_in_for_an_overtaken_checkpoint_outlasts_a_cancellation(is_restored):
+    with swaps() as told:
+        told.save_more(1)
+        told.suspend()
+        backup = told.back_up()
+        told.save_more(2)
+        told.suspend()
+        work, newer = work_of(told.ledger), told.put_back(backup, is_restored)
+        told.cluster.world.run_for(10)
+        told.save_more(3)
+        told.suspend()
+        told.fill_disks_for(10)
+        command(told.cluster, Cancel(told.id))
+        told.fill_disks_for(10)
+        told.put_back(newer)
+        assert told.missing()
+        told.cluster.world.run_for(20)
+        assert told.has(work) and not told.missing()
+
+
 @pytest.mark.parametrize("job", ["a series", "a ladder", "a list"])
 @pytest.mark.parametrize("checkpoint_count", [0, 2])
 @pytest.mark.parametrize("is_restored", [True, False])

@@ -4,9 +4,10 @@ import random
 
 import pytest
 
-from bondchain.protocol.files import FORMATTED, MARKS, is_formatted
+from bondchain.protocol.files import FORMATTED, MARKS, folder_of, is_formatted
 from bondchain.protocol.leader.commands import Declare, Put
 from bondchain.protocol.tasks import RecordDrain, WriteMark
+from bondchain.schemas.shards import name_of_chunks
 from tests.simulation.files.test_absent_disks import command, save
 from tests.simulation.files.test_draining import drain, files_of_runs
 from tests.simulation.files.test_renamed_machines import listed, says_drained
@@ -123,3 +124,28 @@ def test_a_disk_that_is_unmounted_just_before_its_drain_ends_leaves_no_word_on_t
         m2.volume.restore({})
         cluster.world.run_for(20)
         assert not says_drained(cluster, "m2")
+
+
+@pytest.mark.parametrize("folders_are", ["blank", "marked by an earlier release"])
+def test_no_disk_is_drained_onto_folders_that_may_all_be_mount_points(folders_are):
+    with scene(machine_count=4) as cluster:
+        for name in (new := ["m2", "m3"]):
+            command(cluster, Declare(name, "draining"))
+        save(cluster, "done")
+        switch_off(cluster, new)
+        marks = {
+            name: each for name, each in cluster.machines["m0"].volume.image().items() if "/store-" in name
+        }
+        for number, name in enumerate(new):
+            cluster.machines[name].volume.restore({})
+            for mark in marks if folders_are != "blank" else ():
+                own = f"{folder_of(mark)}/{name_of_chunks([bytes([number])], '.mark')}"
+                cluster.machines[name].volume.copy_in(own, bytes([number]))
+            command(cluster, Declare(name, "serving"))
+        switch_on(cluster, new)
+        command(cluster, Declare("m0", "draining"))
+        assert marks and "bondchain format" in drain(cluster, "m1").why_not_drained
+        assert not says_drained(cluster, "m1")
+        cluster.machines["m3"].volume.format()
+        cluster.until(lambda: says_drained(cluster, "m1"))
+        assert files_of_runs(cluster, "m1") <= files_of_runs(cluster, "m3")

@@ -118,6 +118,31 @@ def test_a_drain_first_takes_back_and_copies_what_the_ledger_names():
         assert all(cluster.machines[name].volume.holds(file) for name in ("m0", "m1") for file in saved)
 
 
+@pytest.mark.parametrize("backup_knows_the_drain", [False, True])
+def test_a_drained_disk_stops_saying_so_before_it_takes_back_and_is_drained_anew(backup_knows_the_drain):
+    with swaps() as told:
+        told.finish()
+        cluster, disk = told.cluster, told.cluster.machines["m2"].volume
+        saved = set(cluster.saved.copies)
+        for name in saved - disk.entries.keys():
+            holder = cluster.machines[cluster.saved.copies[name][0]].volume
+            disk.restore(disk.image() | {name: holder.image()[name]})
+        if backup_knows_the_drain:
+            command(cluster, Declare("m2", "draining"))
+        backup = told.back_up()
+        delete(told)
+        command(cluster, Declare("m2", "draining"))
+        cluster.until(lambda: disk.holds(DRAINED))
+        told.put_back(backup, away=["m1"])
+        cluster.until(lambda: any(map(disk.holds, saved)))
+        assert not disk.holds(DRAINED)
+        cluster.world.run_for(20)
+        assert not disk.holds(DRAINED) and told.ledger.cluster.machines["m2"] == "draining"
+        switch_on(cluster, ["m1"])
+        cluster.until(lambda: disk.holds(DRAINED))
+        assert all(cluster.machines[name].volume.holds(file) for name in ("m0", "m1") for file in saved)
+
+
 def test_a_disk_that_cannot_take_back_holds_nothing_up_and_tries_again():
     with swaps() as told:
         told.finish()

@@ -11,6 +11,7 @@ Nothing in a blank folder tells a new disk from the mount point of a disk that i
 folder is ever drained, noted in the ledger, or given the store's mark. Any other may still take copies, so
 that an empty disk holds up no run: see leader/disk_watch.py. Earlier releases had no such command. Their
 folders count as formatted if they have the store's mark, and get the other mark from the first new leader.
+But they may be mount points, so a drain needs a copy on a folder that the operator has formatted.
 
 Two machines that list the same mark share a folder, or one's folder began as a copy of the other's. They
 count as one, and each is asked to write a *fresh* mark and then to scan. In a shared folder the later of the

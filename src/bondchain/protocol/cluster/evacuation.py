@@ -198,9 +198,14 @@ class Evacuation:
         machines = self._roster.machines
         self._unseen.discard(file)
         listers = [each for each in candidates if file in machines[each].files]
-        safe = machines.apart(
-            each for each in listers if file in self._asked_of(each) and file not in machines[each].doubted
-        )
+        safe: list[str] = []
+        for each in listers:
+            if (
+                file in self._asked_of(each)
+                and file not in machines[each].doubted
+                and self._adds_to(each, safe)
+            ):
+                safe.append(each)
         saved = self._ledger.saved.get(run := run_of(file))
         named = saved.copies.get(file, ()) if saved else ()
         if len(safe) >= self._copy_count:
@@ -221,6 +226,13 @@ class Evacuation:
         if file not in self._machine.files and not machines.places(file):
             self.unreadable.add(file)
         return safe
+
+    def _adds_to(self, target: str, safe: list[str]) -> bool:
+        """A drained disk is wiped, so one of the copies must be on a folder that is surely no mount point."""
+        machines = self._roster.machines
+        is_last_of_drain = not self._rescues and len(safe) == self._copy_count - 1
+        is_sure = not is_last_of_drain or any(machines[each].is_vouched_for for each in (target, *safe))
+        return is_sure and machines.is_apart(target, safe)
 
     def _rank(self, file: str) -> Rank:
         run, saved = self._ledger.runs.get(run_of(file)), self._ledger.saved.get(run_of(file))
@@ -250,15 +262,13 @@ class Evacuation:
         if self._rescues and not listers:
             self._rescue(need, tried, self._rescues)
             return
-        readers = [each for each in listers if machines.is_apart(each, safe)]
+        readers = [each for each in listers if self._adds_to(each, safe)]
         if readers and self._clock.now_s - tried.began_s < NEXT_TARGET_AFTER_S:  # One read meets the need.
             readers = [readers[crc32(file.encode()) % len(readers)]]
         ordered = {each: self._ask_to_read(each, file) for each in readers}
         if tried.passed_over or not ordered:
             if tried.target not in self._targets or tried.target in listers:
-                able = [
-                    each for each in self._targets if each not in listers and machines.is_apart(each, safe)
-                ]
+                able = [each for each in self._targets if each not in listers and self._adds_to(each, safe)]
                 may_fill = not (need.safe_count or need.is_checkpoint)
                 tried = tried._replace(target=self._receivers.choose(file, able, safe, tried, may_fill))
             ordered |= self._ask_to_fetch(filter(None, [tried.target]), file)
@@ -267,7 +277,7 @@ class Evacuation:
             self.transfers += [(need, target, transfer) for target, transfer in ordered.items()]
 
     def _rescue(self, need: Need, tried: Try, rescues: Rescues) -> None:
-        fetchers = rescues.fetchers(need.file, self._targets, may_fill=not need.is_checkpoint)
+        fetchers = rescues.fetchers(need.file, self._targets, may_fill=need.rank <= Rank.RESTART_POINT)
         for target, transfer in self._ask_to_fetch(fetchers, need.file).items():
             self._under_way[need] = tried
             self.transfers.append((need, target, transfer))

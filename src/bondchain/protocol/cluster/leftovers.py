@@ -83,6 +83,12 @@ def is_made_up_for(ledger: Ledger, leftover: str) -> bool:
     return needs_no_state or folder.layer < saved.newest_layer
 
 
+def is_of_other_lineage(run: Run, leftover: str) -> bool:
+    """Then its numbers cannot be compared with the run's: it may have more shots, or another arithmetic."""
+    named = CheckpointName.parse(leftover) or Label.parse(leftover)
+    return named is not None and named.lineage not in ("", own := lineage_of(run), with_gaps(own))
+
+
 def may_be_further_on(saved: Saved, leftover: str) -> bool:
     """Than what its run has saved. The lineage is no matter, as `resume --new-arithmetic` changes that."""
     if folder := CheckpointName.parse(leftover):

@@ -6,7 +6,7 @@ neither that it has a file, nor that it lacks one: silence is never taken for lo
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from itertools import combinations, islice, permutations
 from typing import NamedTuple
@@ -25,6 +25,7 @@ from bondchain.protocol.files import (
     folder_of,
     is_formatted,
     is_sound,
+    is_vouched_for,
     run_of,
     sharing_key,
     store_mark_folder,
@@ -55,7 +56,7 @@ class KnownMachine(Struct):
     doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
-    to_take_back: set[str] = set()  # The jobs in its trash that the ledger has. Its list waits for them.
+    to_take_back: set[str] = set()  # What the ledger wants from its trash. Its list waits for that.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     is_leaving: bool = False  # See leader/departures.py, for this and the next four.
     may_leave: bool = False
@@ -79,6 +80,7 @@ class KnownMachine(Struct):
     drain_id: str = ""  # From its file DRAINED. Empty if it has none.
     is_foreign: bool = False
     is_formatted: bool = False
+    is_vouched_for: bool = False
     has_format_mark: bool = False  # A sound one. A formatted folder of an earlier release has none yet.
     has_been_blank: bool = False  # It has listed an unformatted folder that no upgrade may format.
     is_stand_in: bool = False  # See leader/disk_watch.py, for this and the next.
@@ -105,7 +107,8 @@ class Machines(dict[str, KnownMachine]):
         self._clock, self._declared = clock, declared
         self.copy_count = self._configured_copy_count = copy_count
         self.store_id = ""
-        self.kept_runs: Container[str] = ()  # Those of the ledger.
+        self.wants_from_trash: Callable[[str], bool] = lambda _: False  # The ledger's.
+        self.pruned: set[str] = set()  # The paths that an operator has let go in this term.
         self.files_version = 0  # Rises whenever what is known about files changes.
         self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
         # See leader/departures.py, for these two. The first has new holders, by run and file.
@@ -293,11 +296,11 @@ class Machines(dict[str, KnownMachine]):
         if inventory.serial <= machine.inventory_serial:
             return
         assert machine.keeper is not None, "only a file keeper's inventory is taken"
-        for job, is_in_trash in () if machine.guest else inventory.trashed.items():
-            if is_in_trash and job in self.kept_runs:
-                machine.to_take_back.add(job)
+        for label, is_in_trash in () if machine.guest else inventory.trashed.items():
+            if is_in_trash and self.wants_from_trash(label):
+                machine.to_take_back.add(label)
             else:
-                machine.to_take_back.discard(job)
+                machine.to_take_back.discard(label)
         if not (machine.files.count or machine.guest):
             machine.files = Listing(strings=self._strings)
         for name in inventory.added:
@@ -332,7 +335,7 @@ class Machines(dict[str, KnownMachine]):
         )
         machine.is_foreign = bool(machine.stores - {store_mark_folder(self.store_id)})
         machine.has_format_mark = FORMATTED in map(folder_of, filter(is_sound, whole))
-        machine.is_formatted = is_formatted(whole)
+        machine.is_formatted, machine.is_vouched_for = is_formatted(whole), is_vouched_for(whole)
         machine.is_listed = inventory.is_readable and not machine.is_foreign
         machine.inventory_serial = inventory.serial
         machine.is_complete = inventory.is_complete and not machine.to_take_back

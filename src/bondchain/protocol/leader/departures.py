@@ -12,8 +12,9 @@ later. One that is *rescued* onto machines which the ledger does not name for it
 before its machine may go. Otherwise it would be judged lost once its old holders are said to be gone.
 
 When all machines that compute are stopped, their files pile up on the coordinators' disks, and a full disk
-stops the store. So a machine that computes nothing keeps a reserve (cluster/room.py). A file that finds no
-room is waited for like any other, so its machine logs that the notice did not suffice.
+stops the store. So a machine that computes nothing keeps a reserve (cluster/room.py), which only the last
+copies of saved work may use. A file that finds no room is waited for like any other, so its machine ends with
+the error that the notice did not suffice.
 
 The runs are then suspended, and their last checkpoints must cross the same links. What was confirmed as saved
 comes before work that can be computed again. So a machine's link is *reserved* while such last copies cross

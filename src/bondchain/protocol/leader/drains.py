@@ -4,7 +4,8 @@ A store may be an old copy, and a machine's folder may be a bare mount point, so
 of a machine proves anything of its disk. A drain therefore ends in these steps:
 
     1. the machine has no work, and the ledger names no copy there, but for those erased since a backup;
-    2. each file that the disk lists has been read on two other disks that count (cluster/evacuation.py);
+    2. each file that the disk lists has been read on two other disks that count, of which the operator has
+       formatted at least one (cluster/evacuation.py);
     3. the leader commits an id for the drain, and the file keeper writes it to the file `DRAINED`.
 
 A folder that is not formatted never gets to the third step (cluster/disks.py). The disk that belongs there
@@ -14,7 +15,8 @@ No copy counts on a disk with that file. If the ledger does not know its id, the
 or the disk has moved, and the leader declares the machine `draining`. If the ledger knows the id and the
 machine is not declared, the operator has said `machine serve` since, and only then is the file removed.
 That word is spent once the machine lists a disk without the file: the ledger forgets the id, so a drained
-disk that is put back later is still drained.
+disk that is put back later is still drained. The file also goes before the disk takes anything back from its
+trash, and the drain then begins anew.
 
 A drain does not move the store. So a disk whose loss would be the store's stops short of the third step, and
 loses the file if it has one from before it got the store. All disks with the file may be wiped together, so
@@ -46,6 +48,7 @@ HAS_TOO_FEW_OTHERS = (
     "too few other machines keep files, so nothing new is saved either. Add a machine, or end a drain with "
     "`bondchain machine serve`"
 )
+HAS_NO_FORMATTED_TARGET = "no formatted disk in reach can take its files"
 LACKS_A_FILE = (
     "a file that was saved on it is missing, and no machine in reach has a copy. The status of the file's "
     "run says what to do"
@@ -140,12 +143,16 @@ class Drain:
             return self.why_it_may_hide_files or (HOLDS_THE_STORE if self.holds_the_store else "")
         evacuation = self.evacuation or Evacuation(name, roster, self._ledger, Receivers(roster))
         self.evacuation = evacuation
-        evacuation.find_targets()
+        targets = evacuation.find_targets()
         evacuation.tick(roster.machines.copy_count, self._is_ours_to_move, evacuation_count)
         if evacuation.unreadable:
             return f"it cannot read {min(evacuation.unreadable)}, and no machine in reach has a copy"
         if evacuation.needs and self._has_too_few_others():
             return HAS_TOO_FEW_OTHERS
+        if evacuation.needs and targets and not any(roster.machines[each].is_vouched_for for each in targets):
+            return (
+                f"{HAS_NO_FORMATTED_TARGET}. On {targets[0]}, {why_unformatted(roster.machines[targets[0]])}"
+            )
         if evacuation.needs or not evacuation.is_current:
             return ""
         if why := self.why_it_may_hide_files:
@@ -232,7 +239,7 @@ class Drains:
         cluster = self._ledger.cluster
         ids = {name: drain.id for name, drain in self.by_machine.items() if drain.is_ready}
         for name, machine in self._roster.machines.items():
-            if machine.is_listed and machine.is_complete and machine.drain_id:
+            if machine.is_listed and (machine.is_complete or machine.to_take_back) and machine.drain_id:
                 ids[name] = machine.drain_id
         new = {
             name: drain_id

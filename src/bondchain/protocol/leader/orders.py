@@ -95,13 +95,14 @@ class Dispatcher:
 
         sequence_number, revoked = roster.next_sequence_number(), self._ledger.cluster.revoked
         report_every_s = _report_every_s(len(assignments), roster.clock.awake_s)
-        sends, partners = [], _link_partners(roster)
+        sends, partners, are_trashes_sorted = [], _link_partners(roster), self._are_trashes_sorted()
         for name, node in roster.nodes.items():
             identity, own = node.identity, tuple(assignments.get(name, ()))
             file_orders = None
             with self._containment.guard_machine(identity.machine):
                 file_orders = self._file_orders(identity, transfers.get(identity.machine, ()))
-            may_leave = roster.machines[identity.machine].may_leave
+            machine = roster.machines[identity.machine]
+            may_leave = machine.may_leave
             elsewhere, copied = saving = (
                 saves_elsewhere(roster, identity.machine),
                 copied_files(roster, node.report),
@@ -124,6 +125,7 @@ class Dispatcher:
                 revocation_count=self._ledger.cluster.revocation_count,
                 saves_elsewhere=elsewhere,
                 copied_files=copied,
+                may_erase_trash=are_trashes_sorted and machine.is_listed and machine.is_complete,
             )
             sends.append(Send(identity.address, orders))
         if len(self._sent) > 2 * len(roster.nodes):
@@ -154,8 +156,25 @@ class Dispatcher:
             marks_beside=proof_of_folder(machine) if marks else "",
             called_off=machine.called_off + self._needless_fetches(node, transfers),
             to_trash=() if machine.guest else tuple(filter(self._is_deleted_run, to_delete)),
-            from_trash=tuple(sorted(machine.to_take_back)[:JOBS_FROM_TRASH_PER_ORDER]),
+            from_trash=self._from_trash(node.machine),
+            pruned=()
+            if machine.guest
+            else tuple(filter(self._roster.machines.pruned.__contains__, to_delete)),
+            pruner=self._roster.tag,
         )
+
+    def _from_trash(self, name: str) -> tuple[str, ...]:
+        """That ends the file DRAINED. So the store first notes the drain, which then begins anew."""
+        machine, cluster = self._roster.machines[name], self._ledger.cluster
+        is_noted = name in cluster.machines or machine.drain_id in ("", cluster.drain_ids.get(name))
+        return tuple(sorted(machine.to_take_back)[:JOBS_FROM_TRASH_PER_ORDER]) if is_noted else ()
+
+    def _are_trashes_sorted(self) -> bool:
+        """Machines that share their room erase from each other's trash, so none may still be taking back."""
+        machines, cluster = self._roster.machines, self._ledger.cluster
+        if self._roster.is_term_young and not all(map(machines.is_listed, cluster.marks)):
+            return False
+        return not any(each.is_listed and each.to_take_back for each in machines.values())
 
     def _is_deleted_run(self, path: str) -> bool:
         return path == run_of(path) and job_of(path) in self._ledger.gone

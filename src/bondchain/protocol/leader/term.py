@@ -168,7 +168,7 @@ class Term:
         answers, self._answers, self.committing = self._answers, [], None
         for ask, value in answers:
             if isinstance(ask.command, Prune) and not isinstance(value, Exception):
-                self.tidier.condemn(ask.command.chosen)
+                self.tidier.condemn(ask.command.chosen, ask.command.to_trash)
             ask.answer(value)
 
     @property

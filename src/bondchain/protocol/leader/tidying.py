@@ -13,10 +13,13 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
       inherited as the run's newest, or one of its own if too many lie beyond that. See
       journal/saving/few-leftovers.md.
 
+The checkpoint that has made up for it is then *spared*: it too can go only as a leftover.
+
 Strays go only at `store prune --strays`. A deleted job's files become strays if the disks show just then that
 another store has got further with it: its owner has not seen that work, and a full disk keeps no trash.
 
-An operator who prunes says that no other store will serve. This one still needs what its jobs may adopt.
+What an operator prunes goes to the trash too. It comes back under any store that has the job, and does not
+remember the term that pruned it. This one still needs what its jobs may adopt.
 
 A leader that has been deposed without knowing it would take its successor's files for leftovers. So those
 that are to go are *chosen* first, and *condemned* only once a later commit has shown that we still lead.
@@ -28,7 +31,12 @@ from functools import cache
 
 from msgspec import Struct
 
-from bondchain.protocol.cluster.leftovers import is_made_up_for, lineage_in, may_be_further_on
+from bondchain.protocol.cluster.leftovers import (
+    is_made_up_for,
+    is_of_other_lineage,
+    lineage_in,
+    may_be_further_on,
+)
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.thinning import Thinning
@@ -70,7 +78,8 @@ class Tidier:
         self._seen_whole: set[str] = set()  # The runs whose stand-in has been on the disks.
         self._spared: set[str] = set()  # The folders of the stand-ins that this term has chosen.
         self.signs = SignsOfNewerStore(ledger)
-        roster.strays, roster.machines.kept_runs = Strays(), ledger.runs
+        roster.strays, roster.machines.pruned = Strays(), set()
+        roster.machines.wants_from_trash = ledger.wants_from_trash
         self.thinning = Thinning(roster, ledger)
 
     def note_changes(self, runs: Collection[str]) -> None:
@@ -189,16 +198,16 @@ class Tidier:
             return False
         if any(map(_rests_on_another_store, ledger.runs_in(job))):
             return True
-        if ledger.job(job).phase == "done" and ledger.job(job).spec.ladder is None:
-            return False  # Only a ladder can be extended.
 
         def is_further(path: str) -> bool:
             if (saved := ledger.saved.get(run_of(path))) is None:
                 return True
             folder = CheckpointName.parse(path)
             is_reached = folder and folder.layer is not None and folder.layer <= saved.furthest_layer
-            is_open = ledger.runs[run_of(path)].phase != "done"
-            return is_open and not is_reached and may_be_further_on(saved, path) and self.signs.point_to(path)
+            is_new = is_of_other_lineage(ledger.runs[run_of(path)], path) or (
+                not is_reached and may_be_further_on(saved, path)
+            )
+            return is_new and path not in self._spared and self.signs.point_to(path)
 
         found = [*self.leftovers(job).items(), *self.strays(job).items()]
         return any(is_further(path) for name, paths in found if self._is_trusted(name) for path in paths)
@@ -211,10 +220,11 @@ class Tidier:
             for run in (*kept.condemned, *(self._roster.machines[name].dead_folders if job else ()))
         )
 
-    def condemn(self, chosen: Paths) -> None:
+    def condemn(self, chosen: Paths, to_trash: bool = False) -> None:
         """Call it once a commit has gone through that began after these were chosen."""
         for name in filter(self._roster.machines.__contains__, chosen):
             self._ever_condemned.update(chosen[name])
+            self._roster.machines.pruned.update(chosen[name] if to_trash else ())
             for path in chosen[name]:
                 self._kept[name].condemned.setdefault(run_of(path), set()).add(path)
                 self._roster.machines[name].runs_to_tidy[run_of(path)] = None
@@ -234,7 +244,14 @@ class Tidier:
             if (paths := tuple(self._due(kept, expired, surplus, name in short_of_room)))
         }
         self._is_sweeping = bool(chosen)
+        self._spare_stand_ins_for({path for paths in chosen.values() for path in paths} - surplus)
         return Ask(Prune(chosen), self._end_sweep) if chosen else None
+
+    def _spare_stand_ins_for(self, leftovers: Collection[str]) -> None:
+        """What makes up for them must outlast a `cancel` or a new arithmetic, as a leftover."""
+        for run in set(map(run_of, leftovers)):
+            for newest in self._ledger.saved[run].manifests[:1]:
+                self._spared |= newest.folders
 
     def _end_sweep(self, _: str | Exception) -> None:
         self._is_sweeping = False

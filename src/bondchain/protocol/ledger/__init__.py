@@ -9,6 +9,7 @@
     ledger/store        the store's random id, with which data folders are marked
     ledger/progress     the count of commits; with lineage and terms/N, see leader/commit_count.py
     ledger/pruned       when leftovers or strays were last let go: see leader/tidying.py
+    ledger/pruners      the terms that have let them go to the trash
     ledger/saved/version  the version of all these forms: see migration.py
     ledger/note/NAME    notes of the service, such as tokens
     history/ID/SERIAL   one event of a job's history

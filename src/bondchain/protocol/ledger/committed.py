@@ -83,6 +83,7 @@ class Ledger(Struct):
     # See migration.py. The key lies among the runs' because releases 0.1 and 0.2 pass over any other.
     VERSION_KEY = "ledger/saved/version"
     CLUSTER_KEY, STORE_KEY, PRUNED_KEY = "ledger/cluster", "ledger/store", "ledger/pruned"
+    PRUNERS_KEY = "ledger/pruners"
     PROGRESS_KEY, RECENT_TERMS_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
 
     cluster: Cluster = Cluster()
@@ -90,6 +91,7 @@ class Ledger(Struct):
     saved: Entries[Saved] = field(default_factory=partial(Entries, Saved))  # Any given-up work is unpacked.
     jobs: Entries[Job] = field(default_factory=partial(Entries, Job))  # Plain ones are not here: ask `job`.
     notes: dict[str, bytes] = {}  # Tokens, revocations, and the record of a restore.
+    pruners: tuple[str, ...] = ()  # The tags of the last terms that have pruned into the trash.
     ids: dict[str, dict[str, str]] = {}  # Of the jobs, by owner and then by key.
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
     store_id: str = ""  # Empty until the first leader has given it one.
@@ -105,6 +107,11 @@ class Ledger(Struct):
     def is_used(self) -> bool:
         """It has had a run, a token or a declaration."""
         return bool(self.cluster.last_run or self.notes or self.cluster.machines)
+
+    def wants_from_trash(self, label: str) -> bool:
+        """All files of its jobs, but for those that this very store has pruned. See `trash_label`."""
+        job, _, pruner = label.partition(".")
+        return job in self.runs and pruner not in self.pruners
 
     @property
     def commit_counts(self) -> dict[str, int]:
@@ -231,6 +238,8 @@ class Ledger(Struct):
                     self.cluster = msgspec.msgpack.decode(raw, type=Cluster)
                 case ["ledger", "store"], value:
                     self.store_id = (value or b"").decode()
+                case ["ledger", "pruners"], value:
+                    self.pruners = tuple((value or b"").decode().split())
                 case ["ledger", "progress"], value:
                     self.progress = msgspec.msgpack.decode(value, type=tuple[str, int]) if value else ("", 0)
                 case ["ledger", "lineage"], value:

@@ -2,7 +2,7 @@
 
     scan     list the disk, to learn of files that nodes have written and of files that are gone
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
-    delete   the folders and files that the leader calls dead. The runs of deleted jobs go to the trash
+    delete   the folders and files that the leader calls dead. What is deleted or pruned goes to the trash
     trash    take back from there the jobs that the leader names, and erase what is too old or in the way
     mark     write the files that say whose folder this is
     drain    write the file DRAINED once the leader has seen to all the others, or remove it
@@ -22,6 +22,8 @@ from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.files import (
     DAMAGED,
     DRAINED,
+    FORMAT_TEXT,
+    FORMATTED,
     FRESH,
     MARKS,
     PARALLEL_GUEST_TRANSFERS,
@@ -35,6 +37,7 @@ from bondchain.protocol.files import (
     folder_of,
     is_formatted,
     is_sound,
+    is_vouched_for,
     run_of,
     size_of,
 )
@@ -221,11 +224,14 @@ class FileKeeper:
         for folder in self._orders.marks:
             if self._may(folder) and self._lacks_mark(folder):
                 beside = self._orders.marks_beside if is_formatted([folder]) else ""
-                self._start(WriteMark(folder, beside), folder, MARK_AGAIN_S)
+                has_rotted = folder == FORMATTED and is_vouched_for(self._files.of_run(MARKS))
+                self._start(WriteMark(folder, beside, FORMAT_TEXT * has_rotted), folder, MARK_AGAIN_S)
         self._renew_fresh_mark()
         for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
-                self._start(DeleteFolder(folder, folder in self._orders.to_trash), folder, RETRY_S)
+                pruner = self._orders.pruner if folder in self._orders.pruned else ""
+                to_trash = bool(pruner) or folder in self._orders.to_trash
+                self._start(DeleteFolder(folder, to_trash, pruner), folder, RETRY_S)
         self._see_to_trash()
         for transfer in self._orders.transfers:
             is_here = transfer.name in self._files
@@ -343,6 +349,7 @@ class FileKeeper:
         has_told_all = self._is_current and not any(
             job_number(run_of(name)) for name in [*self._unheard, *busy]
         )
+        has_told_all &= not any(isinstance(task, TakeFromTrash) for task in self._under_way)
         if orders.drain_to_record and has_told_all and not self._drain_id:
             task: Task = RecordDrain(orders.drain_to_record, frozenset(self._checked_s))
         elif orders.drain_to_end and orders.drain_to_end == self._drain_id:

@@ -13,9 +13,9 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from zlib import crc32
 
 from msgspec import msgpack
+from xxhash import xxh3_64
 
 from bondchain.errors import BadInput
 from bondchain.protocol import migration
@@ -101,10 +101,15 @@ class LedgerCache:
         self._migration = {}
 
     def _back_up(self, folder: Path) -> None:
-        """The name follows from the changes, so a leader that tries again finds the one that it has made."""
-        name = f"before-upgrade-{crc32(msgpack.encode(self._migration, order='sorted')):08x}.backup"
+        """The name follows from all that the store has, so a leader that tries again finds its backup."""
+        digest = xxh3_64()
+        with self._store.snapshot() as snapshot:
+            for entry in snapshot.entries:
+                digest.update(msgpack.encode(entry))
         try:
-            if not (path := folder / name).exists():
+            if (path := folder / f"before-upgrade-{digest.hexdigest()}.backup").exists():
+                path.touch()  # Whoever switches back takes the newest.
+            else:
                 with new_backup_file(path) as file, self._store.snapshot() as snapshot:
                     write_backup(file, snapshot, folder)
         except (BadInput, OSError) as error:

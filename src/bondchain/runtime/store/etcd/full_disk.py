@@ -6,13 +6,12 @@ snapshots are new files. So a member that one has ended keeps its disk, and is s
 """
 
 import ctypes
-import errno
-import os
 import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from bondchain.runtime.store.reserve import MOST_BYTES
+from bondchain.runtime.disk_room import NO_ROOM
+from bondchain.runtime.store.reserve import MOST_BYTES, allocate
 
 _KEEP_SIZE = 1  # Linux's FALLOC_FL_KEEP_SIZE.
 _SNAPSHOT_BYTES = 2**16  # A snapshot's file has only the list of members.
@@ -24,10 +23,9 @@ def is_full(folder: Path, wanted_bytes: int = _SNAPSHOT_BYTES) -> bool:
     """It tries, since a disk's free room does not show a quota."""
     try:
         with tempfile.TemporaryFile(dir=folder) as file:
-            os.posix_fallocate(file.fileno(), 0, wanted_bytes)
+            return not allocate(file.fileno(), 0, wanted_bytes)
     except OSError as error:
-        return error.errno in (errno.ENOSPC, errno.EDQUOT)
-    return False
+        return error.errno in NO_ROOM
 
 
 def hold_room_for_database(etcd_dir: Path, size_bytes: int) -> None:

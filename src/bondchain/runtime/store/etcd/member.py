@@ -5,7 +5,6 @@ A *seat* is a place in etcd's list of members. A *learner* has a seat and copies
 
 import logging
 import random
-import shutil
 import signal
 import threading
 import time
@@ -17,6 +16,7 @@ from typing import Any
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
+from bondchain.runtime.disk_room import room_of
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd import full_disk
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
@@ -488,9 +488,15 @@ class EtcdMember:
             self._crash_count += 1
             if self._crash_count >= 2:
                 self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
-        self._was_full = has_crashed and shutil.disk_usage(self._me.data_dir).free < _LOG_FILES_BYTES
+        self._was_full = has_crashed and room_of(self._me.data_dir).free_bytes < _LOG_FILES_BYTES
         cause = ", and its disk is full. Make room there" if self._was_full else ""
         self._stop(f"etcd ended with code {exit_code}{cause}: see {self._etcd.log_path}")
+
+    def lacking_bytes(self) -> int:
+        """The room that etcd is refused, or for want of which it has ended. Any thread may ask."""
+        if self._was_full:
+            return max(0, _LOG_FILES_BYTES - room_of(self._me.data_dir).free_bytes)
+        return _ROOM_AGAIN_BYTES * full_disk.is_full(self._me.data_dir)
 
     def _values_are_intact(self) -> bool:
         """Damage that etcd cannot see would spread to each learner that copies this disk.

@@ -1,0 +1,62 @@
+"""A coordinator's trash, which knows the ledger, and gives way when the store is refused room."""
+
+from contextlib import suppress
+from functools import cache
+from typing import TYPE_CHECKING
+
+from bondchain.protocol.effects import StoreRoom
+from bondchain.protocol.ledger import run_key
+from bondchain.runtime.disk_room import share_their_room
+from bondchain.runtime.store import reserve
+from bondchain.runtime.store.etcd.full_disk import is_full
+from bondchain.runtime.store.store import StoreError
+from bondchain.runtime.trash import IsWanted
+from bondchain.schemas.refusals import NotLeader
+
+if TYPE_CHECKING:
+    from bondchain.runtime.coordinator import CoordinatorProcess
+
+STEP_BYTES = 2**20
+
+
+class RoomForStore:
+    def __init__(self, process: "CoordinatorProcess") -> None:
+        self._process, self._trash = process, process.disk.trash
+        self._trash.ask_the_store = self._as_leader
+
+    def of_leader(self) -> StoreRoom:
+        """A SQLite store is short only of room on its disk. Under a quota, only that tells the trash."""
+        store, is_sqlite = self._process.store, self._process.config.store == "sqlite"
+        while (room := store.room()).shortage and is_sqlite and self._give_way(STEP_BYTES):
+            pass
+        return room
+
+    def tend(self) -> None:
+        """Call it once a second. While the store lacks room to elect a leader, no node erases anything."""
+        process = self._process
+        with suppress(OSError):
+            self._trash.make_room(0)
+            if (process.member or process.store_trouble) and self._trash.shared_size_bytes():
+                if process.member:
+                    lacking_bytes = process.member.lacking_bytes()
+                else:
+                    lacking_bytes = 4 * STEP_BYTES * is_full(process.settings.data_dir, reserve.MOST_BYTES)
+                if lacking_bytes:
+                    self._give_way(lacking_bytes, self._as_leader() or cache(self._is_in_own_store))
+
+    def _give_way(self, wanted_bytes: int, is_wanted: IsWanted | None = None) -> bool:
+        with suppress(OSError):
+            shares_a_disk = share_their_room(self._process.disk_root, self._process.settings.data_dir)
+            return shares_a_disk and self._trash.erase_oldest(wanted_bytes, is_wanted)
+        return False
+
+    def _as_leader(self) -> IsWanted | None:
+        with suppress(NotLeader):
+            return self._process.term().ledger.wants_from_trash
+        return None
+
+    def _is_in_own_store(self, label: str) -> bool:
+        """As far as a store that does not serve can tell."""
+        with suppress(StoreError):
+            return bool(self._process.store.read_keys([run_key(label.partition(".")[0])]))
+        return self._process.known_ledger.wants_from_trash(label)
