@@ -5,6 +5,8 @@ Tombstones, notes and the cluster's file each narrowed that case, and no rule co
 
 **The decision.** Do both. A deletion renames the run's folder into `trash/`, which counts as free room. Any store that has the job takes it back. A wrong deletion then costs nothing, unless 30 days pass or the room is needed.
 
+Some of these choices [have since been replaced](what-the-trash-gives-way-for.md).
+
 ## Choices
 
 | Question | Chosen | Rejected, and why |

@@ -1,5 +1,6 @@
 """The migration, on the stores that earlier releases have really written."""
 
+import errno
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
@@ -7,11 +8,13 @@ from pathlib import Path
 
 import pytest
 from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
 
+from bondchain.mps.gate import Truncation
 from bondchain.protocol import migration
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, Level, ProgramPlace
-from bondchain.protocol.ledger import Ledger, run_key
-from bondchain.runtime.store.backup import open_backup
+from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec, run_key, saved_key
+from bondchain.runtime.store.backup import open_backup, write_backup
 from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.sqlite import SqliteStore, peek
 from bondchain.runtime.store.store import DamagedValue, StoreError, read_ledger
@@ -90,6 +93,31 @@ def test_a_store_that_was_switched_back_and_used_gets_a_backup_of_its_own(store,
     store.commit(store.lead("c0"), switching_back)
     take_over(store)
     assert len(set(tmp_path.rglob("before-upgrade-*.backup")) - {first}) == 1
+
+
+def test_the_backup_before_an_upgrade_may_use_the_reserve(store, monkeypatch):
+    reserve = store._path.with_name("store.sqlite-reserve")
+
+    def write_if_there_is_room(*arguments):
+        if reserve.stat().st_size:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_backup(*arguments)
+
+    assert not store.room().shortage
+    monkeypatch.setattr("bondchain.runtime.store.cache.write_backup", write_if_there_is_room)
+    assert take_over(store).ledger == as_stored(store)
+    assert list(reserve.parent.glob("before-upgrade-*.backup")) and reserve.stat().st_size
+
+
+@pytest.mark.parametrize("arithmetic", [None, "that of 0.3"])
+def test_a_job_that_has_begun_goes_on_being_traversed(arithmetic):
+    """Though it has saved nothing. The store may be a backup, and the run adopt what it has read since."""
+    run = Run("r1", Spec("ada", "k", "old", Inputs("a-1.p", "b-1.r", Truncation(4)), 2, 1), 0.0)
+    keys = {
+        run_key("r1"): msgpack.encode(replace(run, phase="active", arithmetic=arithmetic)),
+        saved_key("r1"): msgpack.encode(Saved()),
+    }
+    assert bool(migration._jobs_to_read_locally(keys)) == (arithmetic is None)
 
 
 def test_a_blank_store_needs_no_backup(tmp_path):

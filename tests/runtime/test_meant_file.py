@@ -1,4 +1,4 @@
-"""The k-th read or write of each way to save a file goes wrong, for every k. It is refused, or it is right."""
+"""The k-th read or write of each way to save a file goes wrong, for every k. It fails, or it is right."""
 
 import errno
 import io

@@ -15,7 +15,7 @@ MOST_NAMED_RUNS = 20
 def prune(
     client: Connected,
     # This frees the room of the runs that the store does not know. It is off because they may be a newer
-    # store's jobs, which would be lost for good. Turn it on once no other store will be put back.
+    # store's jobs, which only the trash would keep. Turn it on once no other store will be put back.
     # Journal: journal/saving/harmless-backups.md.
     strays: Annotated[
         bool, Option("--strays", help="Also erase the runs that the store does not know, with their results.")
@@ -25,7 +25,7 @@ def prune(
 ) -> None:
     """Erase the checkpoints and readings that earlier leaders have left, and that this store does not need.
 
-    If the store is a backup, they may be what the newer store needs. Prune only if that will not be put back.
+    If the store is a backup, they may be what the newer store needs. They go to the trash.
     """
     pruned = client.prune(strays, dry_run)
     if as_json:

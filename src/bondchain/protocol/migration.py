@@ -276,7 +276,10 @@ def _jobs_to_read_locally(keys: Keys) -> Changes:
 
 
 def _may_have_work(keys: Keys, run: str) -> bool:
-    head = keys.get(saved_key(run))
+    """The store may be a backup. A run that has begun would then adopt the points that it has read since."""
+    head, entry = keys.get(saved_key(run)), keys.get(run_key(run))
+    if entry and msgpack.decode(entry, type=Run).arithmetic:
+        return True
     return not head or saved_key(run, 1) in keys or has_work(msgpack.decode(head, type=Saved))
 
 

@@ -23,7 +23,7 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
 
     A cancelled run keeps its inputs and readings, but never makes one again. So if no copy of one is intact,
     the damaged ones stay, as they may yet be taken back.
-    The trash may have the runs of deleted jobs, without their working copies, and nothing else.
+    The trash may have deleted jobs and what was pruned, without working copies, and nothing else.
     """
     states, intact = {each["run"]: each["state"] for each in runs}, holders(disks)
     folders = {
@@ -32,7 +32,8 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
     for machine, files in disks.items():
         for file in files:
             if trashed := IN_THE_TRASH.fullmatch(file):
-                if job_of(trashed[1]) in states or "work/" in file:
+                is_pruned = "." in trashed[1].partition("/")[0]
+                if (job_of(trashed[1]) in states and not is_pruned) or "work/" in file:
                     yield f"{file[:60]}...{file[-18:]} is in the trash of {machine}"
                 continue
             job = job_of(file)

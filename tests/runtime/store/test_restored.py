@@ -26,3 +26,10 @@ def test_a_stores_own_note_makes_it_skip_no_more() -> None:
     noted = restored.last_job_to_note(ledger, ledger.cluster.last_run)
     assert noted and restored.last_job_to_skip(ledger, noted) == ledger.cluster.last_run
     assert restored.last_job_to_note(ledger, 100_008) == 100_008
+
+
+@pytest.mark.parametrize(("noted_job", "skipped"), [(6, 0), (7, 0), (8, 100_008)])
+def test_a_plain_copy_skips_numbers_if_it_lacks_a_job_that_was_noted(noted_job, skipped) -> None:
+    ledger = Ledger()
+    ledger.apply(ledger.cluster_with(last_run=7))
+    assert restored.last_job_to_skip(ledger, noted_job) == skipped

@@ -143,6 +143,21 @@ def test_a_drained_disk_stops_saying_so_before_it_takes_back_and_is_drained_anew
         assert all(cluster.machines[name].volume.holds(file) for name in ("m0", "m1") for file in saved)
 
 
+def test_a_cancelled_job_that_has_left_the_trash_since_the_backup_holds_up_no_drain():
+    with swaps() as told:
+        cluster = told.cluster
+        command(cluster, Cancel(told.id))
+        told.settle()
+        backup, holder = told.back_up(), min(next(iter(cluster.saved.copies.values())))
+        delete(told)
+        for volume in (each.volume for each in cluster.machines.values()):
+            volume.excuse([name for entry in volume.trash for name in entry])
+            volume.trash = []
+        told.put_back(backup)
+        command(cluster, Declare(holder, "draining"))
+        cluster.until(lambda: cluster.machines[holder].volume.holds(DRAINED))
+
+
 def test_a_disk_that_cannot_take_back_holds_nothing_up_and_tries_again():
     with swaps() as told:
         told.finish()

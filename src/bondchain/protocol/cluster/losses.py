@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import DAMAGED, UNREADABLE, input_name, is_input, run_of
-from bondchain.protocol.ledger import Copies, Job, Ledger, Saved
+from bondchain.protocol.ledger import UNFINISHED, Copies, Job, Ledger, Saved
 from bondchain.protocol.names import job_of
 from bondchain.protocol.restoration import is_from_a_backup, last_restoration
 from bondchain.schemas.shards import content_of
@@ -100,12 +100,12 @@ def is_deleted_since_backup(roster: Roster, ledger: Ledger, job: str) -> bool:
 
 
 def count_erased_since_backup(roster: Roster, ledger: Ledger, machine: str) -> int:
-    """The machine's copies of files that a backup's finished jobs name, and that every holder lacks."""
+    """The machine's copies of files that a backup's ended jobs name, and that every holder lacks."""
     restored = last_restoration(ledger)
     return sum(
         machine in holders and not (roster.machines.places(name) or may_still_have(roster, {name: holders}))
         for run, saved in (ledger.saved.items() if restored else ())
-        if is_from_a_backup(restored, run) and ledger.job(job_of(run)).phase == "done"
+        if is_from_a_backup(restored, run) and ledger.job(job_of(run)).phase not in UNFINISHED
         for name, holders in saved.copies.items()
     )
 

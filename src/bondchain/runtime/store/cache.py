@@ -23,6 +23,7 @@ from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Changes, Ledger, id_in, job_key, run_key, saved_key
 from bondchain.protocol.names import job_number
 from bondchain.runtime.store.backup import new_backup_file, write_backup
+from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     DamagedValue,
@@ -110,11 +111,23 @@ class LedgerCache:
             if (path := folder / f"before-upgrade-{digest.hexdigest()}.backup").exists():
                 path.touch()  # Whoever switches back takes the newest.
             else:
-                with new_backup_file(path) as file, self._store.snapshot() as snapshot:
-                    write_backup(file, snapshot, folder)
+                self._write_backup(path)
         except (BadInput, OSError) as error:
             raise StoreError(f"the store is not upgraded until it has a backup: {error}") from None
         log.info("upgrading the store. Its backup is %s", path)
+
+    def _write_backup(self, path: Path) -> None:
+        """On a full disk it may use the reserve, as nothing can be deleted until there is a leader."""
+
+        def write() -> None:
+            with new_backup_file(path) as file, self._store.snapshot() as snapshot:
+                write_backup(file, snapshot, path.parent)
+
+        try:
+            write()
+        except (BadInput, StoreError):
+            with Reserve(path.parent / "store.sqlite").lent():
+                write()
 
     def check_is_not_newer(self) -> None:
         """Raises StoreError. Ask on any thread, before taking the lease, which changes the store too."""

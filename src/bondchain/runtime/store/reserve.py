@@ -7,7 +7,8 @@ import errno
 import io
 import os
 import shutil
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from bondchain.runtime.disk_room import NO_ROOM
@@ -28,6 +29,18 @@ class Reserve:
                 os.truncate(self._path, max(0, size_bytes - self._piece_bytes()))
                 return True
         return False
+
+    @contextmanager
+    def lent(self) -> Iterator[None]:
+        """All of it, if there is one. What the block has left is then taken back."""
+        if has_one := self._path.exists():
+            os.truncate(self._path, 0)
+        try:
+            yield
+        finally:
+            if has_one:
+                with suppress(OSError):
+                    self.refill()
 
     def refill(self) -> float:
         """Take back what the disk can spare, and return the share of the reserve that is then held.

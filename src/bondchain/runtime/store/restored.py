@@ -40,8 +40,13 @@ def last_job_to_note(ledger: Ledger, last_run: int) -> int:
 
 
 def last_job_to_skip(ledger: Ledger, noted_job: int) -> int:
-    """The restore may have missed this note of a coordinator's, whose folder only its unit may name."""
-    return noted_job + SKIPPED_NUMBERS if _awaits_first_job(ledger, ledger.cluster.last_run) else 0
+    """The restore may have missed this note of a coordinator's, whose folder only its unit may name.
+
+    A plain copy that is put back knows of no restore. It shows by lacking the job that was noted.
+    """
+    last_run = ledger.cluster.last_run
+    is_put_back = _awaits_first_job(ledger, last_run) or 0 < last_run < noted_job
+    return noted_job + SKIPPED_NUMBERS if is_put_back else 0
 
 
 def _awaits_first_job(ledger: Ledger, last_run: int) -> bool:
