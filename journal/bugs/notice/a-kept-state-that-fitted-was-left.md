@@ -8,6 +8,6 @@
 
 **Fix.** The last copies of kept states and of each run's newest checkpoint may use that room. The store has its own reserve or headroom. `bondchain node` ends with an error if its notice runs out, and names the folder to keep. It does not know which files were left.
 
-**Test.** `tests/simulation/files/test_notice.py` and `tests/system/test_supervisor.py`.
+**Test.** `test_the_newest_checkpoint_may_take_all_the_coordinators_room` in `tests/simulation/files/test_last_copies.py`, and `tests/system/test_supervisor.py`.
 
 **Cost.** A coordinator's disk can be filled by a notice to all workers, and then takes no submissions until runs are deleted.

@@ -199,6 +199,19 @@ def test_checkpoints_do_not_fill_the_coordinators_disk_and_their_machines_are_no
         assert all(map(volume.holds, files))
 
 
+@pytest.mark.parametrize("lacking_bytes", [0, 1])
+def test_the_newest_checkpoint_may_take_all_the_coordinators_room(lacking_bytes):
+    with scene(machine_count=3) as cluster:
+        files, volume = last_copies_on_m1_and_m2(cluster), cluster.machines["m0"].volume
+        newest = [file for file in files if file in files_of(cluster.saved.manifests[:1])]
+        cluster.only_keep_files("n0")
+        volume.free_bytes = sum(map(size_of, newest)) - lacking_bytes
+        cluster.world.run_for(3)
+        give_notice(cluster, ["m1", "m2"])
+        cluster.world.run_for(60)
+        assert sum(map(volume.holds, newest)) == len(newest) - lacking_bytes > 0
+
+
 @pytest.mark.parametrize("staying_count", [2, 8])
 def test_last_copies_have_a_slow_link_to_themselves(staying_count, monkeypatch):
     """Neither second copies nor further tries at the same file take much of it."""

@@ -19,7 +19,7 @@ from xxhash import xxh3_64_intdigest
 from bondchain.protocol.cluster.racks import share_a_rack
 from bondchain.protocol.cluster.room import Reserves, free_bytes, keeper_report
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import run_of, size_of
+from bondchain.protocol.files import CheckpointName, folder_of, run_of, size_of
 from bondchain.protocol.messages import Fetching
 
 NEXT_TARGET_AFTER_S = 2.0  # And the time for all the copies that the target has been asked for.
@@ -78,7 +78,11 @@ class Receivers:
         for target in (ranked := sorted(able, key=drawbacks)):
             if target not in self.with_reserve or self._reserves.admit(target, file):
                 return target
-        return ranked[0] if ranked and may_fill else ""
+        for target in ranked if may_fill else ():
+            if self._reserves.admit(target, file, may_fill=True):
+                return target
+        is_worth_a_try = may_fill and not CheckpointName.parse(folder_of(file))  # A circuit or a result.
+        return ranked[0] if ranked and is_worth_a_try else ""
 
     def release(self, target: str, file: str) -> None:
         """It was chosen, and need not fetch the file after all."""

@@ -42,16 +42,15 @@ class Reserves:
         self._most_free_bytes: dict[str, float] = {}
         self._held_bytes: dict[str, int] = {}
 
-    def admit(self, machine: str, name: str) -> bool:
-        """Set room aside for this file, unless that would leave less than the disk's reserve."""
+    def admit(self, machine: str, name: str, may_fill: bool = False) -> bool:
+        """Set room aside for this file, if it fits. Unless it `may_fill` the disk, a reserve must be left."""
         if name in self._admitted[machine]:
             return True
         free = free_bytes(self._roster, machine)
         most_free = self._most_free_bytes[machine] = max(free, self._most_free_bytes.get(machine, 0))
         left_bytes = min(free, most_free - self._admitted_bytes[machine]) - size_of(name)
-        if left_bytes < DISK_RESERVE_BYTES and left_bytes < DISK_RESERVE_SHARE * (
-            most_free + self._held(machine)
-        ):
+        is_tight = not may_fill and left_bytes < DISK_RESERVE_BYTES
+        if left_bytes < (DISK_RESERVE_SHARE * (most_free + self._held(machine)) if is_tight else 0):
             return False
         self._admitted[machine].add(name)
         self._admitted_bytes[machine] += size_of(name)
