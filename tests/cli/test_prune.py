@@ -38,6 +38,7 @@ def test_a_backup_keeps_a_newer_job_apart_from_its_own_until_an_operator_prunes_
     say("cluster", "down")
     shutil.rmtree(folder / "coordinator")
     (tmp_path / "backup").rename(folder / "coordinator")
+    (folder / "keys" / "last-job").unlink()  # Or the coordinator would skip the number that it has noted.
     hidden = {
         path: path.rename(tmp_path / path.parent.name) for path in folder.glob(f"machines/*/{forgotten}")
     }

@@ -17,19 +17,19 @@ UNCOUNTED_BYTES = 2**50  # What is taken to be free where that is unknown. No re
 TRIAL_BYTES = 2**16  # A full disk may still take a file that fits in its inode.
 
 
-class Room(NamedTuple):
+class FreeRoom(NamedTuple):
     free_bytes: int = UNCOUNTED_BYTES
     ample_bytes: int = 0  # So many should stay free.
     lacking_inodes: int = 0  # Of those that should stay free.
 
 
-def room_of(folder: Path) -> Room:
+def room_of(folder: Path) -> FreeRoom:
     """What is unknown is given as plenty, so that nothing is erased or refused for it. Raises OSError."""
-    disk, room = os.statvfs(folder), Room()
+    disk, room = os.statvfs(folder), FreeRoom()
     has_byte_count = _is_count(disk.f_bavail, disk.f_blocks) and disk.f_frsize > 0
     if has_byte_count and (disk.f_bavail or disk.f_bfree > 0 or not _takes_a_file(folder, TRIAL_BYTES)):
         ample_bytes = min(AMPLE_FREE_BYTES, int(AMPLE_FREE_SHARE * disk.f_blocks * disk.f_frsize))
-        room = Room(min(disk.f_bavail * disk.f_frsize, UNCOUNTED_BYTES), ample_bytes)
+        room = FreeRoom(min(disk.f_bavail * disk.f_frsize, UNCOUNTED_BYTES), ample_bytes)
     if _is_count(disk.f_favail, disk.f_files) and (disk.f_favail or not _takes_a_file(folder, 0)):
         ample_inodes = min(AMPLE_FREE_INODES, int(AMPLE_FREE_SHARE * disk.f_files))
         room = room._replace(lacking_inodes=max(0, ample_inodes - disk.f_favail))

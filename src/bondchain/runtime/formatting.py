@@ -15,6 +15,7 @@ from bondchain.protocol.files import (
     is_formatted,
     is_vouched_for,
 )
+from bondchain.protocol.names import job_number
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.system.files import make_folder
 
@@ -57,15 +58,19 @@ def format_own_folder(folder: Path, cluster_folder: Path, is_new: bool = False) 
     try:
         is_inside = folder.resolve().is_relative_to(cluster_folder.resolve())
         is_a_disk = is_new or not folder.exists() or folder.is_mount()
-        if is_inside and is_a_disk and not is_vouched_for(marks_in(folder)):
+        if not is_inside or is_vouched_for(marks := marks_in(folder)):
+            return
+        if is_a_disk:
             _write_mark(folder)
+        elif not marks and any(job_number(each.name) for each in folder.glob("r*")):
+            _write_mark(folder, b"from before marks")  # Like a leader's, this mark lets no drain end.
     except OSError as error:  # The node starts all the same, and status tells of its disk.
         log.warning("cannot format %s: %s", folder, error)
 
 
-def _write_mark(folder: Path) -> None:
+def _write_mark(folder: Path, text: bytes = FORMAT_TEXT) -> None:
     """Its bytes are fixed, so that all the nodes of a machine, which start at once, write the same file."""
-    Disk(FileSystem(folder)).mark(FORMATTED, text=FORMAT_TEXT)
+    Disk(FileSystem(folder)).mark(FORMATTED, text=text)
 
 
 class FormatReminder:

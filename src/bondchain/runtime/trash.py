@@ -31,7 +31,7 @@ from bondchain.protocol.files import (
     store_mark_folder,
 )
 from bondchain.runtime.disk_room import NO_ROOM, room_of, share_their_room
-from bondchain.runtime.trash_entries import Entry, TrashFolder
+from bondchain.runtime.trash_entries import TrashEntry, TrashFolder
 from bondchain.schemas.shards import fits_name
 
 STAYS_S = 30 * 24 * 3600.0
@@ -172,7 +172,7 @@ class Trash:
                     break
         return has_erased
 
-    def _erase_for_counts(self, queue: Iterable[Entry], needed_bytes: int) -> None:
+    def _erase_for_counts(self, queue: Iterable[TrashEntry], needed_bytes: int) -> None:
         """No more goes than should suffice, as a count may show a gain late or, under a snapshot, never."""
         first = lack = self._lack(needed_bytes)
         erased_bytes = others_bytes = others_count = 0
@@ -210,23 +210,23 @@ class Trash:
     def _as_the_leader_said(self) -> IsWanted | None:
         return (lambda _: False) if time.monotonic() < self._is_unwanted_until_s else None
 
-    def _unwanted(self, entries: Iterable[Entry], is_wanted: IsWanted | None) -> Iterator[Entry]:
+    def _unwanted(self, entries: Iterable[TrashEntry], is_wanted: IsWanted | None) -> Iterator[TrashEntry]:
         for entry in entries:
             if is_wanted is None:
                 return
             if not (entry.label in self._coming_back or is_wanted(entry.label)):
                 yield entry
 
-    def _erase(self, entry: Entry) -> bool:
+    def _erase(self, entry: TrashEntry) -> bool:
         """One that cannot be erased must not keep the later ones from going."""
         shutil.rmtree(entry.path, ignore_errors=True)
         self._others.get(entry.trash, self._own).note_change()
         return not os.path.lexists(entry.path)
 
-    def _entries(self) -> Collection[Entry]:
+    def _entries(self) -> Collection[TrashEntry]:
         return self._own.contents().entries.values()
 
-    def _oldest_first(self) -> Iterator[Entry]:
+    def _oldest_first(self) -> Iterator[TrashEntry]:
         return heapq.merge(*[each.contents().entries.values() for each in self._folders()])
 
     def _folders(self) -> list[TrashFolder]:

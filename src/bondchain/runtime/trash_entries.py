@@ -22,7 +22,7 @@ LEAST_TIMED_SERIAL = 10**12  # A smaller one only counts the deletions of the di
 _ENTRY = re.compile(rf"(\d{{1,18}})-(\d{{1,18}})-(\d{{1,18}})-(r\d[\w-]{{0,199}})(?:\.({TAG}))?", re.ASCII)
 
 
-class Entry(NamedTuple):
+class TrashEntry(NamedTuple):
     """Entries sort with the oldest first, whichever trashes they are from."""
 
     rank: int
@@ -40,7 +40,7 @@ class Entry(NamedTuple):
 
 
 class Contents(NamedTuple):
-    entries: dict[str, Entry]  # By name, oldest first.
+    entries: dict[str, TrashEntry]  # By name, oldest first.
     labels: frozenset[str] = frozenset()
     size_bytes: int = 0
 
@@ -81,7 +81,7 @@ class TrashFolder:
             return Contents({})
         return self._known
 
-    def _parse(self, name: str) -> Entry | None:
+    def _parse(self, name: str) -> TrashEntry | None:
         if (found := _ENTRY.fullmatch(name)) is None:
             return None
         (serial, date, size_bytes), run = map(int, found.groups()[:3]), found[4]
@@ -89,4 +89,4 @@ class TrashFolder:
             serial if serial >= LEAST_TIMED_SERIAL else date,
             trash_label(job_of(run), found[5] or ""),
         )
-        return Entry(rank, serial, date, size_bytes, run, label, name, self.path)
+        return TrashEntry(rank, serial, date, size_bytes, run, label, name, self.path)

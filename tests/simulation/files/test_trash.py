@@ -158,6 +158,15 @@ def test_a_cancelled_job_that_has_left_the_trash_since_the_backup_holds_up_no_dr
         cluster.until(lambda: cluster.machines[holder].volume.holds(DRAINED))
 
 
+def test_the_number_of_a_job_that_is_only_in_a_trash_is_not_given_again():
+    with scene(machine_count=3) as cluster:
+        cluster.machines["m2"].volume.trash = [{"r7-bcdfgh/input/a-1.program": Inode()}]
+        cluster.world.run_for(10)
+        cluster.submit()
+        cluster.until(lambda: cluster.observer.ledger.runs)
+        assert cluster.observer.ledger.cluster.last_run == 8
+
+
 def test_a_disk_that_cannot_take_back_holds_nothing_up_and_tries_again():
     with swaps() as told:
         told.finish()

@@ -73,6 +73,7 @@ class KnownMachine(Struct):
     host: str = ""
     # The rest is about the folder as it was last listed: see disks.py.
     highest_job: int = 0  # The number of the newest job that it has had files of.
+    highest_trashed_job: int = 0
     marks: frozenset[str] = frozenset()
     stores: frozenset[str] = frozenset()  # The folders of those marks that name a store.
     fresh_mark: str = ""  # Its own newest, if its whole list is from after that was written.
@@ -297,6 +298,9 @@ class Machines(dict[str, KnownMachine]):
             return
         assert machine.keeper is not None, "only a file keeper's inventory is taken"
         for label, is_in_trash in () if machine.guest else inventory.trashed.items():
+            machine.highest_trashed_job = max(
+                machine.highest_trashed_job, job_number(label.partition(".")[0])
+            )
             if is_in_trash and self.wants_from_trash(label):
                 machine.to_take_back.add(label)
             else:

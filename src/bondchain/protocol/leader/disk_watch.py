@@ -84,7 +84,8 @@ class DiskWatch:
 
     def highest_job_elsewhere(self) -> int:
         """The highest number that anything outside the store shows to be taken."""
-        return max(self.highest_listed_job(), self._last_job_to_skip)
+        trashed = (each.highest_trashed_job for each in self._roster.machines.values())
+        return max(self.highest_listed_job(), self._last_job_to_skip, *trashed)
 
     def must_wait(self, command: Command) -> bool:
         """A blank store takes its first job once the machines have said whose their folders are."""
