@@ -62,6 +62,7 @@ class Preparation:
     identity: str  # The job's seeds follow from it.
     limits: options.CompileLimits
     stored: Spec | None  # Of the job that has the submission's key. No new job can then come of it.
+    first_cap: int | None = None  # Of the same job: see `Ledger.first_cap`.
     _taken_as_sent: dict[Path, Path] = field(default_factory=dict)  # The part that each such file came as.
 
     def spec(self) -> Spec:
@@ -224,7 +225,7 @@ class Preparation:
             name=submission.name,
             allow_includes=False,
             noise=submission.noise,
-        ).for_ladder(submission.ladder)
+        ).for_ladder(submission.ladder, self.first_cap)
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)
         task = CompileCircuit(chosen, request)
