@@ -318,3 +318,20 @@ def test_damaged_readings_of_rungs_that_the_result_does_not_need_hold_up_no_drai
         cluster.until(lambda: cluster.leader() and listed(cluster, drained).drained)
         finish(cluster, lambda: told.job.phase == "done" and not cluster.files(DAMAGED))
         assert told.job.decision == job.decision
+
+
+def test_a_spare_rungs_result_that_turns_up_after_a_wrong_verdict_stays_for_an_older_store():
+    with scene(machine_count=3) as cluster:
+        told = Story(cluster, *FIRST_AND_EXTENDED["a smaller tolerance"])
+        finish(cluster, lambda: told.job.phase == "done")
+        copies = cluster.files("r1/points/")
+        hidden = [(machine, name, machine.volume.take_away(name)) for machine, name in copies]
+        cluster.world.run_for(10)
+        for name in sorted({machine.name for machine, _ in copies}):
+            declare(cluster, "gone", name)
+        cluster.until(lambda: not told.ledger.saved["r1"].points)
+        cluster.world.run_for(10)
+        for machine, name, data in hidden:
+            machine.volume.copy_in(name, data)
+        cluster.world.run_for(30)
+        assert copies and all(machine.volume.holds(name) for machine, name in copies)

@@ -79,9 +79,9 @@ def find_unneeded(
     dead = {name for name in in_question if _is_replaced_copy(saved, given_up, name, files, machine)}
     if f"{run_id}/work" in by_folder and ledger.job(run_id).phase in OVER:
         dead.add(f"{run_id}/work")
-    leftovers = set[str]()
+    leftovers, has_lost_its_result = set[str](), _has_forgotten_its_result(ledger, run, saved)
     for path, tag, is_committed in _unneeded_paths(run, saved, given_up, by_folder):
-        if tag != own_tag or path in spared:
+        if tag != own_tag or path in spared or (has_lost_its_result and attempt_of(path)):
             leftovers.add(path)
         elif is_committed:  # If we are slow to hear of a commit, a successor may be making files for it.
             dead.add(path)
@@ -92,6 +92,12 @@ def is_of_dead_checkpoint(ledger: Ledger, own_tag: str, file: str, machine: str)
     """Would this machine have to erase the file, if it had it?"""
     is_shard = CheckpointName.parse(folder_of(file)) is not None
     return is_shard and folder_of(file) in find_unneeded(ledger, own_tag, run_of(file), [file], machine).dead
+
+
+def _has_forgotten_its_result(ledger: Ledger, run: Run, saved: Saved) -> bool:
+    """A spare member's was given up, and is not made again. If it turns up, an older store may need it."""
+    was_reopened = bool(saved.given_up.done_at) and run.phase != "done"
+    return was_reopened and not saved.given_up.points and ledger.job(job_of(run.id)).phase == "done"
 
 
 def _without_saved_points(ledger: Ledger, run_id: str, files: Collection[str]) -> set[str]:
