@@ -6,7 +6,8 @@
 
 **Cause.** A leftover went for a checkpoint of the running term, which that term erases as soon as it does not need it.
 
-**Fix.** Whatever makes up for a leftover is spared, and so can itself go only as a leftover. That holds for a new arithmetic too.
+**Fix.** Whatever makes up for a leftover is spared, if there is a sign of a newer store, and so can itself go only as a leftover. That holds for a new arithmetic too.
+Sparing it with no sign was tried first. Three stories of the simulator then kept a checkpoint for good, in clusters that were never put back. A plain copy shows a sign only until it has overtaken the newer store and then changed its leader, so after that the loss remains.
 
 **Test.** `test_what_stands_in_for_an_overtaken_checkpoint_outlasts_a_cancellation` in `tests/simulation/files/test_adoption.py`.
 

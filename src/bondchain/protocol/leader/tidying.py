@@ -13,7 +13,7 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
       inherited as the run's newest, or one of its own if too many lie beyond that. See
       journal/saving/few-leftovers.md.
 
-The checkpoint that has made up for it is then *spared*: it too can go only as a leftover.
+If there is a sign of a newer store, what has made up for it is *spared*: that too can go only as a leftover.
 
 Strays go only at `store prune --strays`. A deleted job's files become strays if the disks show just then that
 another store has got further with it: its owner has not seen that work, and a full disk keeps no trash.
@@ -77,6 +77,7 @@ class Tidier:
         }
         self._seen_whole: set[str] = set()  # The runs whose stand-in has been on the disks.
         self._spared: set[str] = set()  # The folders of the stand-ins that this term has chosen.
+        self._spared_for_another: set[str] = set()  # Those of them that stand for a newer store's work.
         self.signs = SignsOfNewerStore(ledger)
         roster.strays, roster.machines.pruned = Strays(), set()
         roster.machines.wants_from_trash = ledger.wants_from_trash
@@ -249,9 +250,11 @@ class Tidier:
 
     def _spare_stand_ins_for(self, leftovers: Collection[str]) -> None:
         """What makes up for them must outlast a `cancel` or a new arithmetic, as a leftover."""
-        for run in set(map(run_of, leftovers)):
+        own = self._spared - self._spared_for_another
+        for run in {run_of(path) for path in leftovers if path not in own and self.signs.point_to(path)}:
             for newest in self._ledger.saved[run].manifests[:1]:
                 self._spared |= newest.folders
+                self._spared_for_another |= newest.folders
 
     def _end_sweep(self, _: str | Exception) -> None:
         self._is_sweeping = False
