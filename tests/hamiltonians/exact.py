@@ -106,12 +106,17 @@ def means(operators, vectors):
     return np.array([[np.vdot(vector, each @ vector).real for each in matrices] for vector in vectors])
 
 
-def lowest_in_sector(hamiltonian, bits):
-    """The lowest energy and its vector, among the bit strings to which the Hamiltonian leads from these."""
-    matrix = hamiltonian.to_matrix(sparse=True)
-    links, reached = abs(matrix) > 1e-12, vector_of_bits(bits) != 0
+def sector_of(hamiltonian, bits):
+    """For each bit string: the Hamiltonian leads to it from these."""
+    links, reached = abs(hamiltonian.to_matrix(sparse=True)) > 1e-12, vector_of_bits(bits) != 0
     while (more := reached | (links @ reached != 0)).sum() > reached.sum():  # quimb makes it float.
         reached = more
+    return reached
+
+
+def lowest_in_sector(hamiltonian, bits):
+    """The lowest energy, and its vector."""
+    matrix, reached = hamiltonian.to_matrix(sparse=True), sector_of(hamiltonian, bits)
     block, vector = matrix[reached][:, reached], np.zeros(len(reached), complex)
     is_small = block.shape[0] < 600
     energies, vectors = np.linalg.eigh(block.toarray()) if is_small else eigsh(block, 1, which="SA")

@@ -16,24 +16,24 @@ from bondchain.hamiltonians.jobs import (
     NOT_SUPPORTED,
     Call,
     Jobs,
+    NoFurtherJob,
     checked_time,
     described,
     run_for_python,
     with_model,
+    with_warning,
 )
 from bondchain.hamiltonians.steps import MOST_STEPS, Stepper
-from bondchain.hamiltonians.terms import Hamiltonian
-from bondchain.mps.tensor import Array
 from bondchain.readout.request import MAX_POINTS, parse_observables
-from bondchain.results.cooling import energy_scale
 from bondchain.results.result import Result
-from bondchain.results.time_steps import BAR_SHARE, ESTIMATE_SHARE, STEP_TOO_LONG
+from bondchain.results.time_steps import BAR_SHARE, ESTIMATE_SHARE
 from bondchain.results.tolerance import MARGIN
 
 # An *angle* is a time in units of the Hamiltonian's `energy_scale`.
 USUAL_ANGLE, LONGEST_ANGLE = 0.5, 1.0  # Of a step: by default, and for a loose tolerance.
 # A guess at a Pauli string's estimate: this, times the step's angle to the fourth, times the whole angle.
 ERROR_FACTOR = 1.5e-5
+USUAL_ERROR = 2e-5  # That guess, for the default step. Most errors are far smaller.
 STEP_SHARE = 0.25  # Of a tolerance, which the step aims at.
 MOST_JOBS, MOST_SHORTENING = 3, 8
 
@@ -54,8 +54,8 @@ def evolve(
 
     Args:
         hamiltonian: One operator, as `observables` takes it; or a list of them, and of pairs
-            (operator, function of time). A function is only sampled. So for each pulse that is shorter than
-            a thousandth of the whole time, put one of the `times` inside it, or it may be missed.
+            (operator, function of time). A pulse is found by the numbers that its function compares the time
+            with, or else by samples. If neither can show it, put one of the `times` inside it.
         times: They must rise, from 0 or later.
         max_bond: As in `run`.
         observables: As in `run`.
@@ -69,35 +69,54 @@ def evolve(
 def evolution_jobs(call: Call, times: Any, step: Any = None) -> Jobs:
     times, step = _checked_times(times), checked_time("step", step)
     hamiltonian, job = described(call, NOT_SUPPORTED)
-    stepper = Stepper(hamiltonian, times, bool(job.ladder))
-    # A step errs with the angle by which the terms turn, and with how much the drives change that within it.
-    size, slope = (_scale_of(hamiltonian, each) for each in (stepper.typical_drives, stepper.typical_slopes))
-    scale = max(size, math.sqrt(2 * slope))
-    if (ladder := job.ladder) and ladder.tolerance:
-        angle = _angle_for(job, hamiltonian.qubit_count, scale * times[-1])
-        step = min(step or math.inf, angle / scale if scale else math.inf)
-    step = min(float(step or (USUAL_ANGLE / scale if scale else math.inf)), times[-1] or 1.0)
+    stepper, ladder = Stepper(hamiltonian, times, bool(job.ladder)), job.ladder
     job = dataclasses.replace(job, ladder=ladder and replace(ladder, has_longer_step=True))
     division = 2 if ladder else 1  # Of the longer rung's steps.
-    ends = stepper.ends(division * step)
+    for _ in range(2):  # The first steps may show pulses that fell between the samples.
+        whole_angle, rate = stepper.whole_angle, stepper.usual_rate
+        if ladder and ladder.tolerance:
+            angle = _angle_for(job, hamiltonian.qubit_count, whole_angle)
+        else:
+            angle = max(USUAL_ANGLE, step * rate) if step else _default_angle(whole_angle)
+        longest = min(step or math.inf, angle / rate if rate else math.inf, times[-1] or 1.0)
+        ends = stepper.ends(division * longest, division * angle)
+        if stepper.whole_angle <= 1.5 * whole_angle:
+            break
     longest = max(float(np.diff(each).max(initial=0)) for each in ends)
 
-    for number in range(MOST_JOBS):
+    def job_of(number: int) -> JobDescription:
         longer = stepper.ramps(ends, division // 2) if ladder else None
         steps = {"ramps": stepper.ramps(ends, division), "longer": longer, "step": longest / division}
-        result = yield with_model(job, number, times=tuple(times), **steps)
-        is_step_to_blame = any(each.startswith(STEP_TOO_LONG) for each in result.warnings)
-        if not (result.tolerance and result.step_error and is_step_to_blame):
-            return
+        return with_model(job, number, times=tuple(times), **steps)
+
+    result = yield job_of(0)
+    if (
+        not (step or ladder)
+        and result.step_distance
+        and ERROR_FACTOR * angle**4 * whole_angle > 5 * USUAL_ERROR
+    ):
+        warning = (
+            f"Even {MOST_STEPS:,} steps may leave errors above {5 * USUAL_ERROR:.0e}. Ask for error bars."
+        )
+        result = with_warning(result, warning)
+    for number in range(1, MOST_JOBS):
+        if not (result.tolerance and result.step_error and result.is_step_too_long):
+            break
         excess = result.step_error / _allowed_estimate(job)
         division = 2 * math.ceil(division / 2 * min(max(excess**0.25, 1.1), MOST_SHORTENING))
         if division * sum(map(len, ends)) > 2 * MOST_STEPS:
-            return
+            break
+        try:
+            result = yield job_of(number)
+        except NoFurtherJob as reason:
+            return with_warning(result, str(reason))
+    return result
 
 
-def _scale_of(hamiltonian: Hamiltonian, factors: Array) -> float:
-    driven = zip(factors.tolist(), hamiltonian.parts, strict=True)
-    return energy_scale((factor * weight, string) for factor, part in driven for weight, string in part)
+def _default_angle(whole_angle: float) -> float:
+    """The errors of the steps add up, so a long evolution needs shorter ones, within their limit."""
+    accurate = (USUAL_ERROR / ERROR_FACTOR / whole_angle) ** 0.25 if whole_angle else math.inf
+    return min(USUAL_ANGLE, max(accurate, 1.001 * whole_angle / MOST_STEPS))
 
 
 def _checked_times(given: Any) -> list[float]:

@@ -14,7 +14,21 @@ from bondchain.readout.request import MAX_POINTS
 
 _NAMES = {name: getattr(math, name) for name in ("sin", "cos", "tan", "tanh", "exp", "log", "sqrt", "pi")}
 _NAMES |= {"abs": abs, "min": min, "max": max}
-_SYNTAX = ast.Expression, ast.BinOp, ast.UnaryOp, ast.Compare, ast.Call, ast.operator, ast.unaryop, ast.cmpop
+# Not ~, which is "not" to NumPy but -1 or -2 to Python; nor `is`, which may tell equal numbers apart.
+_SYNTAX = (
+    *(
+        ast.Expression,
+        ast.BinOp,
+        ast.UnaryOp,
+        ast.Compare,
+        ast.Call,
+        ast.operator,
+        ast.UAdd,
+        ast.USub,
+        ast.Not,
+    ),
+    *(ast.Lt, ast.LtE, ast.Gt, ast.GtE, ast.Eq, ast.NotEq),
+)
 
 
 def read_hamiltonian(path: Path, drives: Sequence[str] = ()) -> list[Any]:

@@ -1,46 +1,62 @@
-"""`bondchain.ground_state`, and its steps in imaginary time. journal/hamiltonians/cooling.md has the trials.
+"""`bondchain.ground_state`, and the jobs of its search. journal/hamiltonians/cooling.md has the trials.
 
-Steps of second order do most of it, and ever shorter ones of fourth order take out their error. The first
-*mix*: they spread the start over its sector, as the lowest state may be far from it. Their Hamiltonian has no
-valleys to be caught in, and no mirror or other symmetry but those of the start bits.
+A start is cooled until its energy stops falling. So it would in an excited state, or in a mixture of close
+levels. It has therefore `converged` only once another start has led to the same state, and none to a lower.
 """
 
 import dataclasses
+import itertools
 import math
+from collections.abc import Generator
 from functools import partial
-from itertools import accumulate
 from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.models.model import Ramps
+from bondchain.circuit.models.flips import flipped_by
 from bondchain.errors import BadInput
+from bondchain.frontend.job import JobDescription
 from bondchain.frontend.keywords import keywords_in_errors
+from bondchain.frontend.overlap import overlap
+from bondchain.hamiltonians.cooling_steps import ROUGH_ANGLE, parts_for, steps_for
 from bondchain.hamiltonians.jobs import (
     NOT_SUPPORTED,
     Call,
     Jobs,
+    NoFurtherJob,
     checked_time,
     described,
     run_for_python,
+    with_fields,
     with_model,
+    with_warning,
 )
-from bondchain.hamiltonians.steps import FOURTH_ORDER, MOST_STEPS, SECOND_ORDER
+from bondchain.hamiltonians.sector import Sector
+from bondchain.hamiltonians.steps import MOST_STEPS
 from bondchain.hamiltonians.terms import as_text
-from bondchain.mps.tensor import Array
 from bondchain.readout.request import PauliSum
-from bondchain.results.cooling import STILL_FALLING, energy_scale
+from bondchain.results.cooling import MOST_FALL, UNCONFIRMED, Doubts, energy_scale
 from bondchain.results.result import Result
 
 # An *angle* is a time in units of the Hamiltonian's `energy_scale`.
-ROUGH_ANGLE, LONG_ANGLE, SHORT_ANGLE = 0.75, 1.6, 0.75  # Of a step: of second order, and then of fourth.
 ANGLE_PER_QUBIT, LEAST_ANGLE = 3.0, 90.0  # Of all the cooling. A critical chain's gap falls with its length.
-WATCHED_SHARE = 0.36  # Of that, in long steps.
-LAST_ANGLE = 6.0  # Of all short steps.
-MIXING_SHARE = 0.25  # Of the steps of second order.
-FIELD_SHARE = 0.02  # Of the energy scale.
+LEAST_SCALE = 1e-100  # Times are its inverse, and must fit a model.
 MOST_DOUBLINGS = 3  # Of the time, each in a further job.
+MOST_STARTS = 4
+STIRRING_PER_QUBIT, LEAST_STIRRING = 0.75, 2  # In steps. Each carries a particle past nearly two qubits.
+# Infidelities. Within the first, two states are one. Beyond the second, more time will not make them so.
+SAME_STATE, OTHER_STATE = 1e-5, 1e-2
+_CLOSE_LEVELS = (
+    "Not converged: two starts led to this energy, but to different states. The lowest level is degenerate, "
+    "or too close to the next. Split them by a field, or cool for longer."
+)
+_NOT_FOUND_AGAIN = (
+    "Not converged: no other start led to so low an energy, so there may be a lower. Try other start bits, "
+    "or cool for longer."
+)
+_MAY_HAVE_LEFT = (
+    "Not converged: the state may have left the sector of its start. Read what should be conserved."
+)
 _LADDERS = dict.fromkeys(("error_bars", "tolerance", "trust"), "compare two caps, and look at the variance.")
 REFUSED = NOT_SUPPORTED | _LADDERS | {"threshold": "give a bond cap.", "truncation": "leave it out."}
 
@@ -49,7 +65,8 @@ REFUSED = NOT_SUPPORTED | _LADDERS | {"threshold": "give a bond cap.", "truncati
 def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **options: Any) -> Result:
     """Cool in imaginary time, to the lowest state that the start bits lead to. See docs/hamiltonians.md.
 
-    The result has `energy`, `variance` and `state`. Unless it has `converged`, it warns.
+    The result has `energy`, `variance` and `state`. It has `converged` if a second start leads to the same
+    state. Otherwise it warns.
 
     Args:
         hamiltonian: One operator, as `observables` takes it, or a list of them.
@@ -57,7 +74,8 @@ def ground_state(hamiltonian: Any, max_bond: int, start_bits: Any = "", **option
         start_bits: Qubit 0 first. If the Hamiltonian conserves their count of ones or its parity, so does the
             search. By default all are 0.
         options: Those of `evolve`, but for thresholds, compensation, error bars and tolerances. Also
-            `observables`, and `cooling_time`: how long to cool. By default, while the energy falls.
+            `observables`, and `cooling_time`: how long to cool the first start. By default, while its
+            energy falls.
     """
     observables, time = options.pop("observables", None), options.pop("cooling_time", None)
     call = Call(hamiltonian, max_bond, observables, options | {"start_bits": start_bits})
@@ -71,53 +89,158 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
     if hamiltonian.drives:
         raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
     _check_keeps_sector(terms := hamiltonian.parts[0])
-    scale, count = energy_scale(terms) or 1.0, hamiltonian.qubit_count
-    parts = [terms, _mixer(terms, scale, count)]
-    angle = time * scale if time else max(LEAST_ANGLE, ANGLE_PER_QUBIT * count)
-    if angle > MOST_STEPS * ROUGH_ANGLE:
-        raise BadInput(f"cooling would take more than {MOST_STEPS:,} steps.", "give a shorter cooling time.")
-
-    plans = [(angle * 2**at, not (at or job.start_state)) for at in range(1 if time else MOST_DOUBLINGS + 1)]
-    if angle >= 3 * LEAST_ANGLE and not (time or call.is_only_job):  # With a gap, a long chain needs no more.
-        plans.insert(0, (LEAST_ANGLE, not job.start_state))
-
-    for number, (angle, is_rough) in enumerate(plans):
-        steps = _steps(angle, scale, is_rough, mixes=not job.start_state)
-        result = yield with_model(job, number, parts=parts, cools=True, **steps)
-        if not any(each.startswith(STILL_FALLING) for each in result.warnings):
-            return
-        job = dataclasses.replace(job, start_state=result.state, request=replace(job.request, start_bits=""))
+    search = _Search(job, terms, hamiltonian.qubit_count, time, call.is_only_job)
+    try:
+        return (yield from search.run())
+    except NoFurtherJob as reason:
+        return with_warning(search.checked_best(), str(reason))
 
 
-def _mixer(terms: PauliSum, scale: float, qubit_count: int) -> PauliSum:
-    """The terms that flip bits, as strong as the whole, and weak fields, the same on every machine."""
-    flips = [(weight, string) for weight, string in terms if any(letter != "Z" for _, letter in string)]
-    shares, own_scale = (np.random.PCG64(0).random_raw(qubit_count) / 2**63 - 1).tolist(), energy_scale(flips)
-    fields = [(FIELD_SHARE * scale * share, ((qubit, "Z"),)) for qubit, share in enumerate(shares)]
-    return [*((weight / own_scale * scale, string) for weight, string in flips), *fields]
+@dataclasses.dataclass
+class _Start:
+    job: JobDescription
+    attempt: int  # How many starts came before it.
+    plans: list[tuple[float, bool]]  # Of the jobs that it may yet have: the angle, and whether it is rough.
+    result: Result = dataclasses.field(init=False)
+    doubts: Doubts | None = None  # None unless its last job has run to its end.
+
+    @property
+    def should_go_on(self) -> bool:
+        return bool(self.plans and self.doubts and self.doubts.fall)
+
+    @property
+    def has_settled(self) -> bool:
+        return self.doubts is not None and not any(self.doubts)
 
 
-def _steps(angle: float, scale: float, is_rough: bool, mixes: bool) -> dict[str, Any]:
-    """The fields of a model. Its readings are those that results/cooling.py expects."""
+class _Search:
+    def __init__(
+        self, job: JobDescription, terms: PauliSum, qubit_count: int, time: float | None, is_only_job: bool
+    ) -> None:
+        self._job, self._terms, self._qubit_count = job, terms, qubit_count
+        self._scale, self._numbers = energy_scale(terms) or 1.0, itertools.count()
+        if self._scale < LEAST_SCALE:
+            raise BadInput(f"the weights are below {LEAST_SCALE:.0e}.", "choose other units.")
+        usual = max(LEAST_ANGLE, ANGLE_PER_QUBIT * qubit_count)
+        if (angle := time * self._scale if time else usual) > MOST_STEPS * ROUGH_ANGLE:
+            raise BadInput(
+                f"cooling would take more than {MOST_STEPS:,} steps.", "give a shorter cooling time."
+            )
+        self._sector = Sector(terms, job.start_state or job.request.start_bits)
+        self._angle = max(angle, usual)  # Of the further starts.
+        self._is_long = usual >= 3 * LEAST_ANGLE and not (time or is_only_job)
+        plans = _plans(angle, not job.start_state, self._is_long)
+        self._best = _Start(job, 0, plans[:1] if time else plans)
 
-    def ramps(formula: Array, whole: float, longest: float) -> Array:
-        count = math.ceil(whole / longest)
-        return np.tile(formula * whole / count / scale, count)
+    def run(self) -> Jobs:
+        yield from self._cool(self._best)
+        while self._best.should_go_on:
+            yield from self._cool(self._best)
+        if not (self._best.has_settled and self._sector.holds(self._best.result.state)):
+            return self.checked_best()
+        if self._sector.is_one_string:
+            return self._with_verdict(None)
+        for attempt in range(1, MOST_STARTS):
+            plans = _plans(self._angle, True, self._is_long and not self._sector.is_constrained)
+            other = _Start(self._job, attempt, plans)
+            if (yield from self._agrees(other)):
+                return self._with_verdict(None)
+            if other.doubts is None:
+                return self._best.result
+            if not self._sector.holds(other.result.state):
+                continue
+            if not (excess := self._excess_of(other)):
+                return self._with_verdict(_CLOSE_LEVELS)
+            if excess < 0:
+                self._best = other
+            if other.doubts.fall or not self._best.has_settled:
+                break
+        return self._with_verdict(_NOT_FOUND_AGAIN) if self._best.has_settled else self._best.result
 
-    interval = ramps(FOURTH_ORDER, WATCHED_SHARE * angle / 3, LONG_ANGLE)
-    first = (SECOND_ORDER, ROUGH_ANGLE) if is_rough else (FOURTH_ORDER, LONG_ANGLE)
-    rough = ramps(first[0], (1 - WATCHED_SHARE) * angle, first[1])
-    parts = [np.append(rough, interval), interval, interval, ramps(FOURTH_ORDER, LAST_ANGLE, SHORT_ANGLE)]
-    lengths, readings = np.concatenate(parts).tolist(), [0, *accumulate(map(len, parts))]
-    mixing_count = 2 * math.ceil(MIXING_SHARE * len(rough) / 2) * mixes
-    drives = [[0.0, 1.0] if at < mixing_count else [1.0, 0.0] for at in range(len(lengths))]
-    times = tuple(math.fsum(lengths[:at]) for at in readings)
-    return {"ramps": Ramps(lengths, drives, drives, readings), "times": times, "step": LONG_ANGLE / scale}
+    def checked_best(self) -> Result:
+        """Raises BadInput if it has certainly left the sector of its start bits."""
+        result = self._best.result
+        if not result.has_state or (holds := self._sector.holds(result.state)):
+            return result
+        if holds is None or self._job.start_state:  # That may have had a little of many sectors.
+            return self._with_verdict(_MAY_HAVE_LEFT)
+        raise BadInput(
+            f"the gates of the term {as_text(self._sector.obstacle)} cannot keep the sector of the start "
+            "bits, and cooling has left it for a lower one.",
+            "add terms that are constant in that sector, and make the others higher.",
+        )
+
+    def _cool(self, start: _Start) -> Generator[JobDescription, Result]:
+        """Runs its next job."""
+        (angle, is_rough), stirring_steps = start.plans.pop(0), 0
+        is_first = start.job is self._job
+        if is_first and start.attempt:
+            far = math.ceil(STIRRING_PER_QUBIT * self._qubit_count) * self._sector.is_constrained
+            stirring_steps = LEAST_STIRRING + far + start.attempt
+        mixes = is_first and bool(start.attempt or not start.job.start_state)
+        fields = steps_for(angle, self._scale, is_rough, mixes, stirring_steps)
+        fields["parts"] = parts_for(self._terms, self._qubit_count, start.attempt)
+        job = with_model(
+            start.job, next(self._numbers), cools=True, forbidden=self._sector.forbidden, **fields
+        )
+        start.result = result = yield job
+        start.doubts = Doubts.of(result, self._scale)
+        if start.doubts is not None:
+            request = replace(job.request, start_bits="")
+            start.job = dataclasses.replace(job, start_state=result.state, request=request)
+
+    def _agrees(self, other: _Start) -> Generator[JobDescription, Result, bool]:
+        """Cools the other start, and maybe both, until they have one state or never will."""
+        best, before = self._best, math.inf
+        yield from self._cool(other)
+        while other.doubts is not None and best.doubts is not None:
+            of_the_cap = (_variance(best) + _variance(other)) / self._scale**2
+            if (infidelity := _infidelity(best.result, other.result)) <= SAME_STATE + of_the_cap:
+                return best.has_settled
+            if not other.should_go_on:
+                is_hopeful = infidelity < min(OTHER_STATE, before / 2)
+                if not (is_hopeful and (best.plans or other.plans)):
+                    break
+                before = infidelity
+                if best.plans:
+                    yield from self._cool(best)
+            if other.plans:
+                yield from self._cool(other)
+        return False
+
+    def _excess_of(self, other: _Start) -> float:
+        """Of its energy over the best. 0 if they cannot be told apart."""
+        own, best = other.result.energy or 0.0, self._best.result.energy or 0.0
+        unknown = 3 * MOST_FALL * self._scale * self._qubit_count + _variance(self._best) / self._scale
+        return own - best if abs(own - best) > unknown + 4 * math.ulp(best) else 0.0
+
+    def _with_verdict(self, doubt: str | None) -> Result:
+        result = self._best.result
+        warnings = [each for each in result.warnings if each != UNCONFIRMED] + ([doubt] if doubt else [])
+        return with_fields(result, converged=not doubt, warnings=warnings)
+
+
+def _plans(angle: float, is_rough: bool, is_long: bool) -> list[tuple[float, bool]]:
+    """A long chain gets a short job first, as with a gap it needs no more."""
+    doubled = [(angle * 2**at, is_rough and not at) for at in range(MOST_DOUBLINGS + 1)]
+    return [(LEAST_ANGLE, is_rough)] * is_long + doubled
+
+
+def _variance(start: _Start) -> float:
+    return max(start.result.variance or 0.0, 0.0)
+
+
+def _infidelity(one: Result, other: Result) -> float:
+    try:
+        return 1 - abs(overlap(one.state, other.state)) ** 2
+    except (BadInput, MemoryError) as error:
+        problem = str(error).partition("\n")[0]
+        raise NoFurtherJob(f"The states of two starts could not be compared: {problem}") from None
 
 
 def _check_keeps_sector(terms: PauliSum) -> None:
     """The gates of most wide terms conserve a charge only together. Cooling would magnify their rounding."""
-    flip_counts = [(sum(letter != "Z" for _, letter in string), string) for _, string in terms]
+    flip_counts = [(len(flipped_by(string)), string) for _, string in terms]
     if all(count % 2 == 0 for count, _ in flip_counts):
         for string in (string for count, string in flip_counts if len(string) > 2 and count != 2):
             raise BadInput(

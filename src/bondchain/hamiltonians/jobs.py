@@ -6,8 +6,8 @@ Most calls take one job. If its result falls short, as when the step misses a to
 import dataclasses
 import warnings
 from collections.abc import Callable, Generator
-from contextlib import suppress
 from functools import cache, partial
+from itertools import count
 from numbers import Real
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.client import Client
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend.job import JobDescription, storable
 from bondchain.frontend.keywords import with_keywords
 from bondchain.frontend.options import JOB_OPTIONS
@@ -25,9 +25,14 @@ from bondchain.frontend.run import describe_host, describe_job, execute
 from bondchain.frontend.state import Connect, state_named
 from bondchain.hamiltonians.terms import Hamiltonian
 from bondchain.reference.state import check_destination, holds_state_of
-from bondchain.results.result import Result
+from bondchain.results.result import Result, Series
 
-Jobs = Generator[JobDescription, Result, None]  # It is sent the result of each.
+Jobs = Generator[JobDescription, Result, Result]  # It is sent the result of each, and returns the call's.
+
+
+class NoFurtherJob(Exception):
+    """Thrown into `Jobs` in place of a result, but never of the first. Its words are a warning."""
+
 
 NOT_SUPPORTED = {
     "noise_model": "run a circuit, to have noise.",
@@ -99,17 +104,38 @@ def with_model(job: JobDescription, number: int, **fields: Any) -> JobDescriptio
     return dataclasses.replace(job, circuit=model)
 
 
+def with_fields(result: Result, **fields: Any) -> Result:
+    """It keeps its state."""
+    other = replace(result, **fields)
+    return other.with_state(result.state) if result.has_state else other
+
+
+def with_warning(result: Result, warning: str) -> Result:
+    return with_fields(result, warnings=[*result.warnings, warning])
+
+
 def last_result(jobs: Jobs, run: Callable[[JobDescription], Result], save_state: Path | None) -> Result:
     """Only a result tells whether its job is the last, so the state is saved afterwards."""
     job = next(jobs)
     if save_state and not any(save_state.glob("*.npz")):  # A repeated call may find the state that it saved.
         check_destination(save_state)
     wall_s = 0.0
-    with suppress(StopIteration):
-        while True:
-            result = run(dataclasses.replace(job, keep_state=True) if save_state else job)
-            wall_s += result.timing.wall_s
-            job = jobs.send(result)
+    for number in count():
+        try:
+            own = run(dataclasses.replace(job, keep_state=True) if save_state else job)
+            wall_s, go_on = wall_s + own.timing.wall_s, partial(jobs.send, own)
+        except NoFurtherJob as reason:
+            go_on = partial(jobs.throw, reason)
+        except (BadInput, RunFailed, MemoryError) as error:
+            if not number:
+                raise
+            problem = storable(str(error)).partition("\n")[0]
+            go_on = partial(jobs.throw, NoFurtherJob(f"A further job could not be run: {problem}"))
+        try:
+            job = go_on()
+        except StopIteration as end:
+            result: Result = end.value
+            break
     whole = replace(result, timing=replace(result.timing, wall_s=wall_s))
     if save_state and result.has_state:
         try:
@@ -130,7 +156,17 @@ def run_for_python(jobs_of: JobsOf, call: Call) -> Result:
     host = describe_host(*of_host, *(options.pop(name, False) for name in ("new_arithmetic", "keep_program")))
     progress = options.pop("progress", True)
     jobs = jobs_of(call._replace(connect=cache(partial(Client.from_environment, server=server, token=token))))
-    run = partial(execute, host=host, server=server, token=token, progress=progress, on_series=on_series)
+    answers = list[bool]()
+
+    def on_points(series: Series) -> bool:
+        answers.append((answer := on_series(series)) is True or answer is np.True_)
+        return answers[-1]
+
+    def run(job: JobDescription) -> Result:
+        if any(answers):
+            raise NoFurtherJob("No further job was run, as on_series had ended the call.")
+        return execute(job, host, server, token, progress, on_series and on_points)
+
     result = last_result(jobs, run, None if save_state is None else Path(save_state))
     for warning in result.warnings:
         warnings.warn(with_keywords(warning), stacklevel=4)  # Past the public function and its decorator.

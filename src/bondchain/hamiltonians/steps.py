@@ -1,7 +1,8 @@
 """Where the steps fall, and the ramps of each (circuit/models/model.py).
 
 A step has the order of its formula only where the drives are smooth. So it is cut in two at a jump or a kink,
-and is halved until the drives look like polynomials within it.
+and is halved until the drives look like polynomials within it. Where they are strong or fast, it is divided
+further, so that its *angle* (circuit/models/step_error.py) is no larger there than elsewhere.
 """
 
 import math
@@ -9,11 +10,13 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 import numpy as np
-from numpy.polynomial.chebyshev import chebvander
+from numpy.polynomial.chebyshev import chebder, chebvander
 from numpy.polynomial.legendre import leggauss
 
 from bondchain.circuit.models.model import Ramps
+from bondchain.circuit.models.step_error import Rates
 from bondchain.errors import BadInput
+from bondchain.hamiltonians.landmarks import landmarks_of
 from bondchain.hamiltonians.terms import Hamiltonian
 from bondchain.mps.tensor import Array
 
@@ -25,8 +28,11 @@ _HALF = (
 )
 FOURTH_ORDER, SECOND_ORDER = np.array([*_HALF, *reversed(_HALF)]), np.array([0.5, 0.5])
 MOST_STEPS = 10**5
-MOST_SPLITS = 1000  # Of one step. A drive that needs more is noise.
-SAMPLES, LEAST_SAMPLES = 2**14, 2**10  # Of all drives, and of each. No longer pulse is missed.
+MOST_SPLIT_STEPS = 3 * MOST_STEPS  # Once they are split for the drives.
+MOST_SPLITS = 1000  # Within a thousandth of a step. A drive that needs more is noise.
+PEAK = 3  # Where the rate is over so many times its median, only the steps there are shortened.
+LONGEST_TURN = 8  # Of a drive's phase, in a step that looks like a polynomial.
+SAMPLES, LEAST_SAMPLES = 2**14, 2**10  # Of all drives, and of each. Their landmarks come on top.
 INSET = 1e-9  # Drives are read this share of a step inside its ends, and so on the right side of any jump.
 # In shares of a drive's size: its Chebyshev coefficients from the seventh on, its last few, and rounding.
 CURVED, ROUGH, ROUNDING = 1e-4, 1e-5, 1e-13
@@ -35,6 +41,7 @@ ROUGH_IN_A_LADDER = 1e-7  # A longer step would not show the error of many faint
 SMOOTH_WITHIN = 2**-8  # What is still rough in this share of a step is a jump or a kink.
 _NODES = -np.cos(np.linspace(0, np.pi, 24))
 _TO_COEFFICIENTS = np.linalg.inv(chebvander(_NODES, len(_NODES) - 1))
+_TO_SLOPES = chebvander(_NODES, 6) @ chebder(_TO_COEFFICIENTS[:8])  # Later coefficients are noise.
 _MOMENTS = np.cumsum([0, *FOURTH_ORDER])  # In shares of a step.
 _GAUSS_NODES, _GAUSS_WEIGHTS = leggauss(12)
 _GAUSS_SHARES = (1 + _GAUSS_NODES) / 2
@@ -53,37 +60,62 @@ def _with_true_means(drives: Array, chosen: Array) -> Array:
     return own.reshape(-1, drives.shape[2])
 
 
+def _too_many_steps(limit: int, why: str) -> BadInput:
+    return BadInput(
+        f"the evolution would take more than {limit:,} steps {why}.",
+        "check the units of the times, weights and drives, or go on in several runs with start_state.",
+    )
+
+
 class Stepper:
     def __init__(self, hamiltonian: Hamiltonian, times: Sequence[float], is_ladder: bool) -> None:
         self._rough = ROUGH_IN_A_LADDER if is_ladder else ROUGH
         self._hamiltonian, self._times, self._inset = hamiltonian, times, 0.0
+        self._rates, end = Rates(hamiltonian.parts, hamiltonian.qubit_count), times[-1]
+        self._sizes = self._telling = np.full(len(hamiltonian.parts), np.finfo(float).tiny)
+        self._last_read = (math.nan, math.nan), np.empty(0)
         count = max(LEAST_SAMPLES, SAMPLES // len(hamiltonian.drives)) if hamiltonian.drives else 1
-        self._sampled = np.union1d([0.0, *times], (np.arange(count) + 0.382) / count * times[-1])
-        self._samples = hamiltonian.drives_at(self._sampled)
-        self._sizes = abs(self._samples).max(axis=0) + np.finfo(float).tiny
+        even = (np.arange(count) + 0.382) / count * end
+        marks = [landmarks_of(each, end, SAMPLES // len(hamiltonian.drives)) for each in hamiltonian.drives]
+        self._finest = min((np.diff(each).min(initial=end) for each in marks), default=end)
+        between = ((each[1:] + each[:-1]) / 2 for each in marks)
+        grain = 64 * math.ulp(end)  # A formula may be 0 / 0 at a landmark itself.
+        self._sampled = np.unique(np.concatenate([[0.0, *times], even, *between, *marks]))
+        self._sampled[~np.isin(self._sampled, [0.0, *times, *even])] += grain
+        self._sampled.sort()
+        self._samples = self._drives_at(self._sampled)
 
-    @property
-    def typical_drives(self) -> Array:
-        """Errors go as a high power of a drive, but a brief peak should not shorten every step."""
-        return np.asarray(self._sizes * np.mean((self._samples / self._sizes) ** 4, axis=0) ** 0.25)
+        on_grid, moment = self._samples[np.searchsorted(self._sampled, even)], INSET * end or 1.0
+        slopes = abs(self._drives_at(np.minimum(even + moment, end)) - on_grid) / moment
+        rates = self._rates.of(on_grid, slopes)
+        self.usual_rate = float(rates[rates <= PEAK * np.median(rates)].max())
+        self.whole_angle = max(float(rates.mean()), self.usual_rate) * end  # `ends` may find that it is more.
+        if np.max(np.median(slopes, axis=0) / self._sizes) * end > LONGEST_TURN * MOST_SPLIT_STEPS:
+            raise _too_many_steps(MOST_SPLIT_STEPS, "to follow a drive that is too fast, or not smooth")
 
-    @property
-    def typical_slopes(self) -> Array:
-        """How fast each drive changes for a tenth of the time or more. So its jumps do not count."""
-        slopes = abs(np.diff(self._samples, axis=0)) / np.diff(self._sampled)[:, None]
-        return np.asarray(np.quantile(slopes, 0.9, axis=0)) if len(slopes) else 0 * self._sizes
+    def ends(self, step: float, angle: float) -> list[Array]:
+        """For each time: the ends of the steps that lead to it, with the time before as the first.
 
-    def ends(self, step: float) -> list[Array]:
-        """For each time: the ends of the steps that lead to it, with the time before as the first."""
+        No step is longer than `step`, and none in a peak has a larger angle than `angle`.
+        """
         if not self._times[-1] <= MOST_STEPS * step:
-            raise BadInput(
-                f"the evolution would take more than {MOST_STEPS:,} steps of {step:.2g}.",
-                "check the units of the times and the weights, or go on in several runs with start_state.",
-            )
-        self._inset, found = max(INSET * min(step, self._times[-1]), 64 * math.ulp(self._times[-1])), []
+            raise _too_many_steps(MOST_STEPS, f"of {step:.2g}")
+        span = min(step, self._times[-1])
+        self._inset = max(INSET * min(span, self._finest), 64 * math.ulp(self._times[-1]))
+        with np.errstate(all="ignore"):
+            self._telling = 1 / (span * self._rates.scales(np.eye(len(self._sizes))))
+        found, count, whole_angle = list[Array](), 0, 0.0
         for first, last in pairwise([0.0, *self._times]):
             even = np.linspace(first, last, 1 + math.ceil((last - first) / step * (1 - 1e-12)))
-            found.append(np.array([first, *(end for ends in pairwise(even) for end in self._split(*ends))]))
+            own = [first]
+            for end in (end for ends in pairwise(even) for end in self._split(*ends)):
+                whole_angle += (own_angle := self._angle(own[-1], end))
+                pieces = max(1, math.ceil(min(own_angle / angle - 0.05, MOST_SPLIT_STEPS + 1)))
+                if (count := count + pieces) > MOST_SPLIT_STEPS:
+                    raise _too_many_steps(MOST_SPLIT_STEPS, "to follow a drive")
+                own += np.linspace(own[-1], end, pieces + 1)[1:].tolist() if pieces > 1 else [end]
+            found.append(np.array(own))
+        self.whole_angle = max(self.whole_angle, whole_angle)
         return found
 
     def ramps(self, ends: Sequence[Array], division: int) -> Ramps:
@@ -98,7 +130,7 @@ class Stepper:
         )
         inset = np.minimum(self._inset, lengths / 4)
         moments = starts + np.clip(lengths * np.append(_MOMENTS, _GAUSS_SHARES), inset, lengths - inset)
-        drives = self._hamiltonian.drives_at(moments).reshape(*moments.shape, len(self._sizes))
+        drives = self._drives_at(moments).reshape(*moments.shape, len(self._sizes))
         # The first group of terms has the moments between two pairs of ramps, and the others those within.
         numbers = np.arange(len(FOURTH_ORDER))
         outer, inner = (_with_true_means(drives, at) for at in (numbers + numbers % 2, numbers | 1))
@@ -109,8 +141,10 @@ class Stepper:
 
     def _split(self, first: float, last: float) -> Iterator[float]:
         """The ends of the steps into which this one falls."""
-        pending, split_count = [last], 0
+        pending, split_count, stride, counted_from = [last], 0, (last - first) / MOST_SPLITS, first
         while pending:
+            if first > counted_from + stride:
+                split_count, counted_from = 0, first
             if (middle := self._cut(first, pending[-1])) is None:
                 yield (first := pending.pop())
                 continue
@@ -141,15 +175,34 @@ class Stepper:
         low, high = first + self._inset, last - self._inset
         own = slice(*np.searchsorted(self._sampled, [low, high]))
         places = 2 * (self._sampled[own] - low) / (high - low) - 1
-        fitted = chebvander(places, len(_NODES) - 1) @ self._coefficients(low, high)
-        misses = (abs(fitted - self._samples[own]) / self._sizes).max(axis=1)
+        values = self._at_nodes(low, high)
+        fitted = chebvander(places, len(_NODES) - 1) @ (_TO_COEFFICIENTS @ values)
+        misses = (abs(fitted - self._samples[own]) / self._sizes_near(values)).max(axis=1)
         return float(self._sampled[own][misses.argmax()]) if np.any(misses > MISSED) else None
 
-    def _coefficients(self, low: float, high: float) -> Array:
-        values = self._hamiltonian.drives_at(low + (high - low) * (1 + _NODES) / 2)
-        self._sizes = np.maximum(self._sizes, abs(values).max(axis=0))
-        return np.asarray(_TO_COEFFICIENTS @ values)
+    def _angle(self, first: float, last: float) -> float:
+        """Of a step in which the drives are smooth."""
+        if not self._hamiltonian.drives or last - first < 8 * self._inset:
+            return self.usual_rate * (last - first)
+        values = self._at_nodes(first + self._inset, last - self._inset)
+        changes = 2 * abs(_TO_SLOPES @ values).max(axis=0)
+        return float(self._rates.of((last - first) * abs(values).max(axis=0), (last - first) * changes))
+
+    def _drives_at(self, times: Array) -> Array:
+        values = self._hamiltonian.drives_at(times, self._sizes)
+        self._sizes = np.maximum(self._sizes, abs(values).max(axis=0, initial=0))
+        return values
+
+    def _at_nodes(self, low: float, high: float) -> Array:
+        if self._last_read[0] != (low, high):
+            self._last_read = (low, high), self._drives_at(low + (high - low) * (1 + _NODES) / 2)
+        return self._last_read[1]
+
+    def _sizes_near(self, values: Array) -> Array:
+        """A huge pulse elsewhere must not hide what a drive does here, if that is enough to tell."""
+        return np.asarray(np.clip(abs(values).max(axis=0), np.fmin(self._telling, self._sizes), None))
 
     def _shape(self, low: float, high: float) -> tuple[float, float]:
-        shares = abs(self._coefficients(low, high)) / self._sizes
+        values = self._at_nodes(low, high)
+        shares = abs(_TO_COEFFICIENTS @ values) / self._sizes_near(values)
         return float(shares[7:].max()), float(shares[-6:].max())

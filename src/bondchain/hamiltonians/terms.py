@@ -48,10 +48,10 @@ class Hamiltonian(NamedTuple):
             )
         return cls(list(map(_collected, sums)), list(drives[1:]), max(widths or (named, start_width)))
 
-    def drives_at(self, times: Array) -> Array:
-        """[time, part]"""
-        each_time = np.ravel(times).tolist()
-        return np.transpose([np.ones(len(each_time)), *(_values_of(each, each_time) for each in self.drives)])
+    def drives_at(self, times: Array, sizes: Array) -> Array:
+        """[time, part]. `sizes` has the largest that each is known to get, by which rounding is told."""
+        each_time, sized = np.ravel(times).tolist(), zip(self.drives, sizes[1:], strict=True)
+        return np.transpose([np.ones(len(each_time)), *(_values_of(*each, each_time) for each in sized)])
 
 
 def _pairs(given: Any) -> list[tuple[Any, Drive | None]]:
@@ -104,17 +104,18 @@ def as_text(string: PauliString) -> str:
     return cut_name(" ".join(f"{letter}{qubit}" for qubit, letter in string), 60) or "I"
 
 
-def _values_of(drive: Drive, times: list[float]) -> Array:
+def _values_of(drive: Drive, size: float, times: list[float]) -> Array:
     """All are checked at once. Only if that fails is each checked alone, to say when."""
     try:
         values = np.array(list(map(drive, times))).reshape(len(times))
         if values.dtype.kind not in "biufc" or not np.all(abs(values + 0.0) < MAX_WEIGHT):
             raise ValueError(f"it gives {values[0]}")
-        if np.any(abs(values.imag) > LEAST_IMAGINARY_SHARE * np.maximum(1, abs(values.real))):
+        size = max(size, np.max(abs(values.real + 0.0), initial=0))
+        if np.any(abs(values.imag) > LEAST_IMAGINARY_SHARE * size):
             raise ValueError(f"it gives {values[0]:.6g}, so the Hamiltonian is not Hermitian")
     except (ArithmeticError, ValueError, TypeError) as error:
         if len(times) > 1:
-            return np.concatenate([_values_of(drive, [time]) for time in times])
+            return np.concatenate([_values_of(drive, size, [time]) for time in times])
         fix = "have it give one finite, real number for every time. Write a complex drive as two pairs."
         raise BadInput(f"a drive fails at the time {times[0]:.6g}: {error}.", fix) from None
     return np.asarray(values.real, float)

@@ -33,3 +33,8 @@ def compiler_error(header: Header) -> float:
     rewritten = by_strings + DEVIATION_IN_ALL * header.has_fans
     own = OWN_ROUNDING * header.gate_count + cleared + by_routing + rewritten + header.synthesis_error
     return min(header.start_compiler_error + own, MOST_DISTANCE)
+
+
+def passed_on(of_compiler: float, of_steps: float) -> float:
+    """What a state carries. Its run counts a Hamiltonian's steps apart, but a later one does not."""
+    return min(of_compiler + of_steps, MOST_DISTANCE)

@@ -21,7 +21,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.allowances import MOST_IN_ONE_RUN, UNKNOWN_RUN_COUNT
+from bondchain.mps.allowances import MOST_IN_ONE_RUN, UNKNOWN_RUN_COUNT, passed_on
 from bondchain.mps.basis import USERS_AXIS, Axis, Distance, StartOutline, axis_of, in_basis
 from bondchain.mps.fans import has_definite_counts
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
@@ -86,8 +86,8 @@ class StateLabel(NamedTuple):
     is_one_qubit: bool = False  # Its second site is only a spare.
     lacks_phase: bool = False  # Its run, or an earlier one, was a trajectory.
     end: End | None = None  # How that run ended.
-    compiler_error: float = 0.0  # As in that run's result.
-    final_layout: tuple[int, ...] | None = ()  # Likewise. None if that is not known.
+    compiler_error: float = 0.0  # That run's, and its `step_distance`.
+    final_layout: tuple[int, ...] | None = ()  # As in its result. None if that is not known.
     past: str = ""  # The JSON of that run's `Past`, without warnings. It is for a job that brings none.
 
     @classmethod
@@ -97,7 +97,9 @@ class StateLabel(NamedTuple):
         label = cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
         layout = result.final_layout or (None if result.start_may_be_laid_out else ())
         past = json.encode(replace(Past.of(result), warnings=())).decode()
-        return label._replace(compiler_error=result.compiler_error, final_layout=layout, past=past)
+        # An earlier release has noted only what the step did to the values that it read.
+        error = passed_on(result.compiler_error, result.step_distance or result.step_error or 0.0)
+        return label._replace(compiler_error=error, final_layout=layout, past=past)
 
     def is_of(self, result: Result) -> bool:
         """Is this the label of the state that the result's run ended in?"""

@@ -391,6 +391,8 @@ class ResultFields(Struct, frozen=True, kw_only=True, dict=True, rename=json_key
     tolerance_met_until: int | None = None  # The layer up to which all points of the series meet it.
     step: float | None = None  # Of a Hamiltonian: the longest step in time.
     step_error: float | None = None  # The largest share that this has in any error estimate.
+    step_distance: float = 0.0  # How far the steps may have moved the state. A run from there counts it.
+    is_step_too_long: bool = False  # It alone keeps a tolerance from being met, or a value from its bar.
     energy: float | None = None  # Of `ground_state`: <H>,
     variance: float | None = None  # <H²> - <H>²,
     converged: bool | None = None  # and whether the one has stopped falling and the other is small.

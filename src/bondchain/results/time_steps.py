@@ -20,8 +20,9 @@ from bondchain.results.tolerance import MARGIN, how_far_it_holds, largest_bar, l
 
 ESTIMATE_SHARE, BAR_SHARE = 1 / 6, 1 / 2  # Of the change.
 LARGE_CHANGE = 0.05  # Of a value's coefficients. Beyond it, the steps are too long for the order to tell.
+LEAST_OF_GUESS = 0.05
 TRUNCATION_SHARE = 0.9  # Of a tolerance. Errors add in squares, so that leaves 0.43 to the step.
-STEP_TOO_LONG = "The time step is too long"
+DISTANCE_SHARE = 1 / 8  # Of the largest change of a probe. A distance moves a value by twice as much.
 
 
 def for_truncation(ladder: Ladder) -> Ladder:
@@ -66,20 +67,40 @@ def with_step_errors(whole: Result, ladder: Ladder, longer: Result | None, fines
         if is_met and (error is None or error >= tolerance):
             is_met, missed = False, f"the tolerance of {tolerance}"
     if missed:
-        warnings = [*warnings, f"{STEP_TOO_LONG} for {missed}: give one below {whole.step:.2g}."]
-    return replace(whole, tolerance=tolerance, tolerance_met=is_met, warnings=warnings)
+        warnings = [*warnings, f"The time step is too long for {missed}: give one below {whole.step:.2g}."]
+    if is_known and longer and finest:
+        whole = replace(whole, step_distance=_measured_distance(longer, finest))
+    verdict = {"tolerance_met": is_met, "is_step_too_long": bool(missed)}
+    return replace(whole, tolerance=tolerance, warnings=warnings, **verdict)
+
+
+def _measured_distance(longer: Result, finest: Result) -> float:
+    """The compiler's guess gives way only to probes that have seen the whole chain, and a small change."""
+    change, is_all_seen = 0.0, False
+    for part in _compared(longer, finest).parts():
+        changes = (abs(part.steps(at)[1]).max(initial=0) for at in range(len(part.readings)))
+        change = max(change, *map(float, changes))
+        is_all_seen |= len(part.terms.probed_bonds) >= finest.qubit_count - 1
+    # With few gates, the error is mostly in strings that are wider than a probe, or does not show yet.
+    least = finest.step_distance * (LEAST_OF_GUESS if is_all_seen and change < LARGE_CHANGE else 1)
+    return max(DISTANCE_SHARE * change, least)
+
+
+def _compared(longer: Result, finest: Result) -> Comparison:
+    assert longer.plain_series and finest.plain_series
+    other = longer.plain_series.gate_indices  # A comparison knows a point by its gate index.
+    renamed = dict(zip(other, finest.plain_series.gate_indices, strict=False))
+    probes = [replace(each, gate_index=renamed.get(each.gate_index, -1)) for each in longer.probes]
+    series = replace(longer.plain_series, gate_indices=[renamed.get(each, -1) for each in other])
+    return Comparison(replace(longer, probes=probes, plain_series=series), finest)
 
 
 def _fill_in(changes: Array, longer: Result, finest: Result) -> None:
     """[point, value], as far as both have got."""
     if not (longer.plain_series and finest.plain_series):
         return
-    other = longer.plain_series.gate_indices  # A comparison knows a point by its gate index.
-    renamed = dict(zip(other, finest.plain_series.gate_indices, strict=False))
-    probes = [replace(each, gate_index=renamed.get(each.gate_index, -1)) for each in longer.probes]
-    series = replace(longer.plain_series, gate_indices=[renamed.get(each, -1) for each in other])
-    for part in Comparison(replace(longer, probes=probes, plain_series=series), finest).parts():
-        for at in range(min(len(renamed), len(changes))):
+    for part in _compared(longer, finest).parts():
+        for at in range(min(len(longer.plain_series), len(finest.plain_series), len(changes))):
             of_values, of_paulis = part.steps(at)
             of_probes = part.terms.at(part.readings[at].probes).probe_step(of_paulis)
             changes[at, part.terms.values.start : part.terms.values.stop] = np.maximum(of_values, of_probes)

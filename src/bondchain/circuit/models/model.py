@@ -22,8 +22,13 @@ MAGIC = b"bondchain model 1\n"
 WIDEST_TERM = 8  # In qubits. Each beyond two costs two more gates in every ramp, and entangles on the way.
 
 _Number = Annotated[float, Meta(gt=-MAX_WEIGHT, lt=MAX_WEIGHT)]
-_Factor = tuple[Annotated[int, Meta(ge=0)], Annotated[str, Meta(pattern="^[XYZ]$", max_length=1)]]
+_Qubit = Annotated[int, Meta(ge=0)]
+_Factor = tuple[_Qubit, Annotated[str, Meta(pattern="^[XYZ]$", max_length=1)]]
 _String = Annotated[tuple[_Factor, ...], Meta(max_length=WIDEST_TERM)]
+# Bits that two or three qubits have together.
+Pattern = Annotated[
+    tuple[tuple[_Qubit, Annotated[int, Meta(ge=0, le=1)]], ...], Meta(min_length=2, max_length=3)
+]
 
 
 class Ramps(Struct, frozen=True, forbid_unknown_fields=True):
@@ -34,7 +39,7 @@ class Ramps(Struct, frozen=True, forbid_unknown_fields=True):
     readings: list[int]  # For each time, the number of ramps before it.
 
 
-class SpinModel(Struct, frozen=True, forbid_unknown_fields=True):
+class SpinModel(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     name: str
     qubit_count: Annotated[int, Meta(ge=1, le=MAX_QUBITS)]
     # Sums of Pauli strings, each with a drive of its own. The energy of a cooling run is that of the first.
@@ -44,6 +49,8 @@ class SpinModel(Struct, frozen=True, forbid_unknown_fields=True):
     ramps: Ramps
     longer: Ramps | None = None  # With twice the step, for a ladder.
     cools: bool = False  # Time is imaginary.
+    real_ramp_count: Annotated[int, Meta(ge=0)] = 0  # It is real in so many ramps at the start all the same.
+    forbidden: tuple[Pattern, ...] = ()  # Cooling takes these out, lest it magnify what rounding puts there.
     key_suffix: str = ""  # One call may take several jobs, which then share a folder.
 
     @property
@@ -60,7 +67,10 @@ def decode_model(data: bytes) -> SpinModel:
         model = msgspec.msgpack.decode(data.removeprefix(MAGIC), type=SpinModel)
     except msgspec.DecodeError as error:
         raise Corrupt(f"the model is malformed: {error}") from None
-    supports = ([qubit for qubit, _ in string] for part in model.parts for _, string in part)
+    if (model.forbidden or model.real_ramp_count) and not model.cools:
+        raise Corrupt("the model does not cool, but has fields that are only for cooling")
+    strings = [*(string for part in model.parts for _, string in part), *model.forbidden]
+    supports = ([qubit for qubit, _ in string] for string in strings)
     if not all(a < b for qubits in supports for a, b in pairwise([*qubits, model.qubit_count])):
         raise Corrupt("the model has a term whose qubits do not ascend, or do not exist")
     if not all(_fits(ramps, model) for ramps in (model.ramps, model.longer) if ramps):

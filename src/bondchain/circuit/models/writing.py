@@ -6,17 +6,22 @@ from itertools import chain
 from typing import IO, Any
 
 import numpy as np
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from bondchain.circuit.models.bond_terms import groups_of
 from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.circuit.models.splitting import as_circuit
+from bondchain.circuit.models.step_error import step_distance
 from bondchain.circuit.operations import RoutedGates
 from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.basis import StartOutline
-from bondchain.mps.program import PAIR_MAGIC, Header
+from bondchain.mps.program import MAX_HEADER_BYTES, PAIR_MAGIC, Header
 from bondchain.mps.tensor import Array
 from bondchain.reference.editing import staircase_bonds
+
+MOST_COOLED_BYTES = MAX_HEADER_BYTES - 2**20  # The header holds the terms, beside the orders of the qubits.
 
 
 def write_model(
@@ -34,19 +39,27 @@ def write_model(
     facts: dict[str, Any] = {"times": model.times, "step": model.step}
     if model.cools:
         options, facts["cooled"] = replace(options, cools=True, weaves=False), tuple(model.parts[0])
-        model = replace(
-            model, parts=[[term for term in part if term[1]] for part in model.parts], longer=None
-        )
+        model, facts["start_compiler_error"] = replace(model, longer=None), 0.0  # Cooling takes that out.
+        if len(msgpack.encode(facts["cooled"])) > MOST_COOLED_BYTES:
+            problem = (
+                f"the Hamiltonian's {len(model.parts[0]):,} terms take over {MOST_COOLED_BYTES >> 20} MiB."
+            )
+            raise Refusal(problem, "a ground state can have about 400,000 terms. Take a shorter chain.")
         if _may_fuse_steps(model):  # One gate for all steps would leave nothing of most states.
             facts["read_barriers"] = [at // 2 for at in model.ramps.readings[:-1]]
             all_pairs = list(range(0, len(model.ramps.lengths) + 1, 2))
             model = replace(model, ramps=replace(model.ramps, readings=all_pairs))
+    groups = groups_of(model.parts)
+    if not model.cools and (len(groups) > 1 or len(model.parts) > 1):  # Otherwise any step is exact.
+        facts["step_distance"] = step_distance(model)
     if not model.longer:
-        return compile_gates(as_circuit(model, model.ramps), file, options, **facts)
+        return compile_gates(as_circuit(model, groups, model.ramps), file, options, **facts)
 
     def compiled(ramps: Ramps, options: CompileOptions) -> tuple[Header, bytes]:
         with io.BytesIO() as own:
-            return compile_gates(as_circuit(model, ramps), own, options, **facts).header, own.getvalue()
+            return compile_gates(
+                as_circuit(model, groups, ramps), own, options, **facts
+            ).header, own.getvalue()
 
     (header, first), (longer, second) = (compiled(each, options) for each in (model.ramps, model.longer))
     if _frame_of(header) != _frame_of(longer):
