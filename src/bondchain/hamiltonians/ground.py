@@ -46,6 +46,8 @@ MOST_STARTS = 4
 STIRRING_PER_QUBIT, LEAST_STIRRING = 0.75, 2  # In steps. Each carries a particle past nearly two qubits.
 # Infidelities. Within the first, two states are one. Beyond the second, more time will not make them so.
 SAME_STATE, OTHER_STATE = 1e-5, 1e-2
+# A little more will do if its energy shows a level so far up, in inverse cooling times, that it would decay.
+NEARLY_SAME_STATE, CLEAR_GAP = 1e-4, 3
 _CLOSE_LEVELS = (
     "Not converged: two starts led to this energy, but to different states. The lowest level is degenerate, "
     "or too close to the next. Split them by a field, or cool for longer."
@@ -144,8 +146,9 @@ class _Search:
             plans = _plans(self._angle, True, self._is_long and not self._sector.is_constrained)
             other = _Start(self._job, attempt, plans)
             if (yield from self._agrees(other)):
-                return self._with_verdict(None)
-            if other.doubts is None:
+                is_inside = self._sector.holds(self._best.result.state)  # It may have been cooled further.
+                return self._with_verdict(None) if is_inside else self.checked_best()
+            if other.doubts is None or self._best.doubts is None:
                 return self._best.result
             if not self._sector.holds(other.result.state):
                 continue
@@ -194,8 +197,10 @@ class _Search:
         best, before = self._best, math.inf
         yield from self._cool(other)
         while other.doubts is not None and best.doubts is not None:
+            infidelity, excess = _infidelity(best.result, other.result), _energy(other) - _energy(best)
+            is_decaying = excess * self._angle > CLEAR_GAP * self._scale * infidelity
             of_the_cap = (_variance(best) + _variance(other)) / self._scale**2
-            if (infidelity := _infidelity(best.result, other.result)) <= SAME_STATE + of_the_cap:
+            if infidelity <= (NEARLY_SAME_STATE if is_decaying else SAME_STATE) + of_the_cap:
                 return best.has_settled
             if not other.should_go_on:
                 is_hopeful = infidelity < min(OTHER_STATE, before / 2)
@@ -210,7 +215,7 @@ class _Search:
 
     def _excess_of(self, other: _Start) -> float:
         """Of its energy over the best. 0 if they cannot be told apart."""
-        own, best = other.result.energy or 0.0, self._best.result.energy or 0.0
+        own, best = _energy(other), _energy(self._best)
         unknown = 3 * MOST_FALL * self._scale * self._qubit_count + _variance(self._best) / self._scale
         return own - best if abs(own - best) > unknown + 4 * math.ulp(best) else 0.0
 
@@ -224,6 +229,10 @@ def _plans(angle: float, is_rough: bool, is_long: bool) -> list[tuple[float, boo
     """A long chain gets a short job first, as with a gap it needs no more."""
     doubled = [(angle * 2**at, is_rough and not at) for at in range(MOST_DOUBLINGS + 1)]
     return [(LEAST_ANGLE, is_rough)] * is_long + doubled
+
+
+def _energy(start: _Start) -> float:
+    return start.result.energy or 0.0
 
 
 def _variance(start: _Start) -> float:

@@ -3,13 +3,17 @@
 No number of samples finds every pulse. But a pulse is nearly always written with its own time, as in
 `start < t < stop`, `exp(-((t - centre) / width) ** 2)`, `t % period < width` or `np.interp(t, times, table)`.
 So the drive is called with a float that notes where each sum or comparison that it enters changes sign.
-These *landmarks* only add samples. A drive that hides them, or fails for such a float, is merely sampled.
+Compiled code, such as SciPy's interpolation, shows nothing of that. So the numbers that it holds count too.
+These *landmarks* only add samples. A pulse at a time that is neither noted nor held may still be missed.
 """
 
+import gc
 import math
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from itertools import islice
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -18,14 +22,16 @@ from bondchain.hamiltonians.terms import Drive
 from bondchain.mps.tensor import Array
 
 FIRST_CALLS = 16  # At even times. Another follows just after each landmark, where a new branch may begin.
+DEEPEST, MOST_PARTS, MOST_HELD = 4, 32, 2**14  # A function's variable may be an object, which has a table.
 
 
 def landmarks_of(drive: Drive, end: float, most_calls: int) -> Array:
     """Those between 0 and `end`, ascending."""
     grain, found = 256 * math.ulp(end), dict[int, float]()
     pending = [end * at / FIRST_CALLS for at in range(FIRST_CALLS)]
-    for time, _ in zip(pending, range(most_calls), strict=False):
-        noted = list[float]()
+    held = list(islice(_held_by(drive, DEEPEST), MOST_HELD))
+    for time in islice(pending, most_calls):
+        noted, held = held, []
         with suppress(Exception), np.errstate(all="ignore"):
             drive(_Watched(time, 1.0, time, noted))
         for each in (each for each in noted if 0 < each < end - 2 * grain):
@@ -33,6 +39,22 @@ def landmarks_of(drive: Drive, end: float, most_calls: int) -> Array:
                 found[place] = each
                 pending.append(each + 2 * grain)
     return np.sort(list(found.values()))
+
+
+def _held_by(thing: Any, depth: int) -> Iterator[float]:
+    """The floats among a function's constants and variables, or an object's. No code of theirs is run."""
+    parts: Iterable[Any] = ()
+    if isinstance(thing, float):
+        yield float(thing)
+    elif type(thing) is np.ndarray and thing.dtype == float:
+        yield from thing.flat[:MOST_HELD].tolist()
+    elif isinstance(thing, FunctionType):
+        named = map(thing.__globals__.get, thing.__code__.co_names)
+        parts = thing.__code__.co_consts, thing.__defaults__, *(thing.__closure__ or ()), *named
+    elif not isinstance(thing, type | ModuleType):
+        parts = gc.get_referents(thing)[:MOST_PARTS]
+    for part in parts if depth else ():
+        yield from _held_by(part, depth - 1)
 
 
 def _arithmetic(apply: Callable[..., Any], slope_of: Callable[..., float], is_reflected: bool = False) -> Any:

@@ -16,6 +16,7 @@ import numpy as np
 
 from bondchain.circuit.models.flips import Links, by_flips, flipped_by
 from bondchain.circuit.models.model import Pattern
+from bondchain.errors import BadInput
 from bondchain.frontend.state import State
 from bondchain.readout.request import PauliString, PauliSum
 from bondchain.reference.export import as_arrays
@@ -23,7 +24,7 @@ from bondchain.reference.export import as_arrays
 MOST_TRIED = 2_000_000  # Flips, in one search. That takes half a second.
 WINDOW = 8  # So many neighbouring flips are tried in all their combinations.
 MOST_TRIPLES_PER_QUBIT = 50
-START_DRAWS, DRAWN_BITS = 64, 512  # Strings from a start state, and bits from a cooled one.
+START_DRAWS, DRAWN_BITS = 32, 512  # Strings from a start state, and bits from a cooled one.
 
 
 class _Flip(NamedTuple):
@@ -105,14 +106,26 @@ class Sector:
 
     def holds(self, state: State) -> bool | None:
         """None if the search for a way has given up."""
-        if not self.obstacle:
-            return True
-        for end in {self._lowest_near(each) for each in _drawn(state, 2 + DRAWN_BITS // state.qubit_count)}:
+        try:
+            if not (self.obstacle or self._has_hidden_sector):
+                return True
+            drawn = _drawn(state, 2 + DRAWN_BITS // state.qubit_count)
+        except (BadInput, MemoryError):  # The state does not fit on this host.
+            return None
+        for end in set(map(self._lowest_near, drawn)):
             if end not in self._lowest_starts:
                 (of_starts, is_all), (of_end, is_whole) = self._around_starts, _reached({end}, self._flips)
                 if of_starts.isdisjoint(of_end):
                     return False if is_all or is_whole else None
         return True
+
+    @cached_property
+    def _has_hidden_sector(self) -> bool:
+        """A start state may lie in one sector, and yet have no blocks that would keep it there."""
+        if isinstance(self._start, str) or self._start.survey.outline.has_counts:
+            return False
+        all_flip_alone = all((qubit,) in self._links for flipped in self._links for qubit in flipped)
+        return not all_flip_alone and len(self._lowest_starts) == 1
 
     @cached_property
     def _flips(self) -> list[_Flip]:

@@ -77,7 +77,6 @@ class Stepper:
         count = max(LEAST_SAMPLES, SAMPLES // len(hamiltonian.drives)) if hamiltonian.drives else 1
         even = (np.arange(count) + 0.382) / count * end
         marks = [landmarks_of(each, end, SAMPLES // len(hamiltonian.drives)) for each in hamiltonian.drives]
-        self._finest = min((np.diff(each).min(initial=end) for each in marks), default=end)
         between = ((each[1:] + each[:-1]) / 2 for each in marks)
         grain = 64 * math.ulp(end)  # A formula may be 0 / 0 at a landmark itself.
         self._sampled = np.unique(np.concatenate([[0.0, *times], even, *between, *marks]))
@@ -101,7 +100,9 @@ class Stepper:
         if not self._times[-1] <= MOST_STEPS * step:
             raise _too_many_steps(MOST_STEPS, f"of {step:.2g}")
         span = min(step, self._times[-1])
-        self._inset = max(INSET * min(span, self._finest), 64 * math.ulp(self._times[-1]))
+        # In a strong pulse, even the inset would have an area. Powers keep it from depending on each sample.
+        strength = 100.0 ** int(math.log(max(span * float(self._rates.scales(self._sizes)), 1), 100))
+        self._inset = max(INSET * span / strength, 64 * math.ulp(self._times[-1]))
         with np.errstate(all="ignore"):
             self._telling = 1 / (span * self._rates.scales(np.eye(len(self._sizes))))
         found, count, whole_angle = list[Array](), 0, 0.0
@@ -204,5 +205,6 @@ class Stepper:
 
     def _shape(self, low: float, high: float) -> tuple[float, float]:
         values = self._at_nodes(low, high)
-        shares = abs(_TO_COEFFICIENTS @ values) / self._sizes_near(values)
+        blur = np.ptp(values, axis=0) * math.ulp(high) / (high - low)  # From the rounding of the times.
+        shares = (abs(_TO_COEFFICIENTS @ values) - blur) / self._sizes_near(values)
         return float(shares[7:].max()), float(shares[-6:].max())
