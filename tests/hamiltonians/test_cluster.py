@@ -20,6 +20,7 @@ from bondchain.hamiltonians.evolution import evolution_jobs
 from bondchain.hamiltonians.ground import cooling_jobs
 from bondchain.hamiltonians.jobs import Call
 from bondchain.mps.gate import Truncation
+from bondchain.results.cooling import UNCONFIRMED
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.command import bondchain as command
@@ -149,7 +150,10 @@ def test_cooling_survives_a_restart_and_all_its_states_are_canonical(shared, tmp
     hamiltonian = exact.operator(drawn.still, drawn.count)
     check_cooled(result, bondchain.State.load(tmp_path / "final"), hamiltonian, drawn.bits, on_qubits)
     here = bondchain.ground_state(exact.text(drawn.still), 32, drawn.bits, progress=False)
-    assert result.converged and (result.state_digest, result.energy) == (here.state_digest, here.energy)
+    assert here.converged and (result.state_digest, result.energy) == (here.state_digest, here.energy)
+    assert result.converged is False and result.warnings == [UNCONFIRMED]
+    again = {"start_state": f"run:{run}", "progress": False, **shared.where}
+    assert bondchain.ground_state(exact.text(drawn.still), 32, **again).converged
     options = {"times": 0.3, "max_bond": 32, "error_bars": True, "progress": False}
     there = bondchain.evolve("X0 X1 + Z1 Z2", start_state=f"run:{run}", **options, **shared.where)
     assert there.plain_series == bondchain.evolve("X0 X1 + Z1 Z2", start_state=here, **options).plain_series

@@ -187,7 +187,7 @@ class _Search:
             start.job, next(self._numbers), cools=True, forbidden=self._sector.forbidden, **fields
         )
         start.result = result = yield job
-        start.doubts = Doubts.of(result, self._scale)
+        start.doubts = Doubts.of(result, self._scale) if result.has_state else None
         if start.doubts is not None:
             request = replace(job.request, start_bits="")
             start.job = dataclasses.replace(job, start_state=result.state, request=request)
