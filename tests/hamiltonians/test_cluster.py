@@ -165,6 +165,16 @@ def test_drawn_jobs_on_a_cluster(shared):
     assert check_ground_state(101, **shared.where)["cooled"]
 
 
+def test_a_kept_state_carries_the_error_of_its_steps(shared):
+    def second_stage(**where):
+        options = {"max_bond": 4, "error_bars": True, "progress": False, **where}
+        first = bondchain.evolve("X0 X1 + X1 X2 + Z0 + Z1 + Z2", 5, step=0.3, keep_state=True, **options)
+        return first.step_distance, bondchain.evolve("X0", 0.1, start_state=first, **options)
+
+    (distance, there), (_, here) = second_stage(**shared.where), second_stage()
+    assert there.error_bars == here.error_bars and min(there.errors) > 2 * distance > 1e-6
+
+
 def test_no_upload_brings_other_matrices_or_settings(shared, tmp_path):
     cooling = next(cooling_jobs(Call("X0 X1 + Z0", 4, None, {})))
     evolving = next(evolution_jobs(Call("X0 X1 + Z0", 4, None, {"error_bars": True}), [1]))

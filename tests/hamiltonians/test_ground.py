@@ -101,7 +101,9 @@ def test_a_fast_decay_does_not_hide_two_close_levels():
 
 def test_it_warns_of_a_start_that_it_cannot_leave():
     with pytest.warns(UserWarning, match="start bits are an eigenstate"):
-        assert cool(heisenberg(4), 4, "").energy == pytest.approx(3)
+        result = cool(heisenberg(4), 4, "")
+    assert result.energy == pytest.approx(3) and result.converged is False
+    assert cool(heisenberg(4), 4, "0000").converged
 
 
 def test_its_state_starts_a_quench_whose_bars_owe_nothing_to_the_cooling(tmp_path):

@@ -50,12 +50,13 @@ SAME_STATE, OTHER_STATE = 1e-5, 1e-2
 NEARLY_SAME_STATE, CLEAR_GAP = 1e-4, 3
 _CLOSE_LEVELS = (
     "Not converged: two starts led to this energy, but to different states. The lowest level is degenerate, "
-    "or too close to the next. Split them by a field, or cool for longer."
+    "or the gap is tiny beside the largest weight. Split the levels by a field, or cool for longer."
 )
 _NOT_FOUND_AGAIN = (
     "Not converged: no other start led to so low an energy, so there may be a lower. Try other start bits, "
     "or cool for longer."
 )
+_NO_SECTOR_NAMED = "Not converged: no start bits were given, and all zeros lead nowhere. Give the sector's."
 _MAY_HAVE_LEFT = (
     "Not converged: the state may have left the sector of its start. Read what should be conserved."
 )
@@ -91,7 +92,7 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
     if hamiltonian.drives:
         raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
     _check_keeps_sector(terms := hamiltonian.parts[0])
-    search = _Search(job, terms, hamiltonian.qubit_count, time, call.is_only_job)
+    search = _Search(job, terms, hamiltonian.qubit_count, time, call)
     try:
         return (yield from search.run())
     except NoFurtherJob as reason:
@@ -117,7 +118,7 @@ class _Start:
 
 class _Search:
     def __init__(
-        self, job: JobDescription, terms: PauliSum, qubit_count: int, time: float | None, is_only_job: bool
+        self, job: JobDescription, terms: PauliSum, qubit_count: int, time: float | None, call: Call
     ) -> None:
         self._job, self._terms, self._qubit_count = job, terms, qubit_count
         self._scale, self._numbers = energy_scale(terms) or 1.0, itertools.count()
@@ -130,7 +131,8 @@ class _Search:
             )
         self._sector = Sector(terms, job.start_state or job.request.start_bits)
         self._angle = max(angle, usual)  # Of the further starts.
-        self._is_long = usual >= 3 * LEAST_ANGLE and not (time or is_only_job)
+        self._is_long = usual >= 3 * LEAST_ANGLE and not (time or call.is_only_job)
+        self._names_a_sector = str(call.options.get("start_bits")) not in ("", "None")
         plans = _plans(angle, not job.start_state, self._is_long)
         self._best = _Start(job, 0, plans[:1] if time else plans)
 
@@ -141,7 +143,7 @@ class _Search:
         if not (self._best.has_settled and self._sector.holds(self._best.result.state)):
             return self.checked_best()
         if self._sector.is_one_string:
-            return self._with_verdict(None)
+            return self._with_verdict(None if self._names_a_sector else _NO_SECTOR_NAMED)
         for attempt in range(1, MOST_STARTS):
             plans = _plans(self._angle, True, self._is_long and not self._sector.is_constrained)
             other = _Start(self._job, attempt, plans)

@@ -25,12 +25,12 @@ FIRST_CALLS = 16  # At even times. Another follows just after each landmark, whe
 DEEPEST, MOST_PARTS, MOST_HELD = 4, 32, 2**14  # A function's variable may be an object, which has a table.
 
 
-def landmarks_of(drive: Drive, end: float, most_calls: int) -> Array:
-    """Those between 0 and `end`, ascending."""
+def landmarks_of(drive: Drive, end: float, most: int) -> Array:
+    """Those between 0 and `end`, ascending. It makes at most so many calls, and takes so many held numbers."""
     grain, found = 256 * math.ulp(end), dict[int, float]()
     pending = [end * at / FIRST_CALLS for at in range(FIRST_CALLS)]
-    held = list(islice(_held_by(drive, DEEPEST), MOST_HELD))
-    for time in islice(pending, most_calls):
+    held = list(islice(_held_by(drive, DEEPEST), most))
+    for time in islice(pending, most):
         noted, held = held, []
         with suppress(Exception), np.errstate(all="ignore"):
             drive(_Watched(time, 1.0, time, noted))

@@ -17,7 +17,7 @@ from bondchain.circuit.models.model import Ramps
 from bondchain.circuit.models.step_error import Rates
 from bondchain.errors import BadInput
 from bondchain.hamiltonians.landmarks import landmarks_of
-from bondchain.hamiltonians.terms import Hamiltonian
+from bondchain.hamiltonians.terms import Hamiltonian, values_of
 from bondchain.mps.tensor import Array
 
 # The lengths of a step's ramps. Blanes and Moan's formula of fourth order (J. Comput. Appl. Math. 142, 313)
@@ -76,13 +76,9 @@ class Stepper:
         self._last_read = (math.nan, math.nan), np.empty(0)
         count = max(LEAST_SAMPLES, SAMPLES // len(hamiltonian.drives)) if hamiltonian.drives else 1
         even = (np.arange(count) + 0.382) / count * end
-        marks = [landmarks_of(each, end, SAMPLES // len(hamiltonian.drives)) for each in hamiltonian.drives]
-        between = ((each[1:] + each[:-1]) / 2 for each in marks)
-        grain = 64 * math.ulp(end)  # A formula may be 0 / 0 at a landmark itself.
-        self._sampled = np.unique(np.concatenate([[0.0, *times], even, *between, *marks]))
-        self._sampled[~np.isin(self._sampled, [0.0, *times, *even])] += grain
-        self._sampled.sort()
+        self._sampled = np.union1d([0.0, *times], even)
         self._samples = self._drives_at(self._sampled)
+        self._marks = self._read_landmarks(count)
 
         on_grid, moment = self._samples[np.searchsorted(self._sampled, even)], INSET * end or 1.0
         slopes = abs(self._drives_at(np.minimum(even + moment, end)) - on_grid) / moment
@@ -104,7 +100,7 @@ class Stepper:
         strength = 100.0 ** int(math.log(max(span * float(self._rates.scales(self._sizes)), 1), 100))
         self._inset = max(INSET * span / strength, 64 * math.ulp(self._times[-1]))
         with np.errstate(all="ignore"):
-            self._telling = 1 / (span * self._rates.scales(np.eye(len(self._sizes))))
+            self._telling = 1 / (span * self._rates.of_each_part)
         found, count, whole_angle = list[Array](), 0, 0.0
         for first, last in pairwise([0.0, *self._times]):
             even = np.linspace(first, last, 1 + math.ceil((last - first) / step * (1 - 1e-12)))
@@ -174,12 +170,31 @@ class Stepper:
     def _missed_pulse(self, first: float, last: float) -> float | None:
         """The time of a sample that is far from the step's polynomials. An end there will see the pulse."""
         low, high = first + self._inset, last - self._inset
-        own = slice(*np.searchsorted(self._sampled, [low, high]))
-        places = 2 * (self._sampled[own] - low) / (high - low) - 1
         values = self._at_nodes(low, high)
-        fitted = chebvander(places, len(_NODES) - 1) @ (_TO_COEFFICIENTS @ values)
-        misses = (abs(fitted - self._samples[own]) / self._sizes_near(values)).max(axis=1)
-        return float(self._sampled[own][misses.argmax()]) if np.any(misses > MISSED) else None
+        coefficients, sizes = _TO_COEFFICIENTS @ values, self._sizes_near(values)
+
+        def fitted(times: Array) -> Array:
+            return np.asarray(chebvander(2 * (times - low) / (high - low) - 1, len(_NODES) - 1))
+
+        own = slice(*np.searchsorted(self._sampled, [low, high]))
+        of_samples = (abs(fitted(self._sampled[own]) @ coefficients - self._samples[own]) / sizes).max(axis=1)
+        times, numbers, marked = self._marks[:, slice(*np.searchsorted(self._marks[0], [low, high]))]
+        parts = numbers.astype(int)
+        of_marks = abs((fitted(times) * coefficients.T[parts]).sum(axis=1) - marked) / sizes[parts]
+        misses, times = np.append(of_samples, of_marks), np.append(self._sampled[own], times)
+        return float(times[misses.argmax()]) if np.any(misses > MISSED) else None
+
+    def _read_landmarks(self, most: int) -> Array:
+        """Rows of times, parts and values. Each drive is read at its own landmarks, and between them."""
+        found, end = [np.empty((3, 0))], self._times[-1]
+        for part, drive in enumerate(self._hamiltonian.drives, 1):
+            marks = landmarks_of(drive, end, most) + 64 * math.ulp(end)  # Right at one, it may be 0 / 0.
+            times = np.append(marks, (marks[1:] + marks[:-1]) / 2)
+            values = values_of(drive, self._sizes[part], times.tolist())
+            self._sizes[part] = abs(values).max(initial=self._sizes[part])
+            found.append(np.array([times, np.full(len(times), part), values]))
+        marks = np.hstack(found)
+        return np.asarray(marks[:, marks[0].argsort(kind="stable")])
 
     def _angle(self, first: float, last: float) -> float:
         """Of a step in which the drives are smooth."""

@@ -51,7 +51,7 @@ class Hamiltonian(NamedTuple):
     def drives_at(self, times: Array, sizes: Array) -> Array:
         """[time, part]. `sizes` has the largest that each is known to get, by which rounding is told."""
         each_time, sized = np.ravel(times).tolist(), zip(self.drives, sizes[1:], strict=True)
-        return np.transpose([np.ones(len(each_time)), *(_values_of(*each, each_time) for each in sized)])
+        return np.transpose([np.ones(len(each_time)), *(values_of(*each, each_time) for each in sized)])
 
 
 def _pairs(given: Any) -> list[tuple[Any, Drive | None]]:
@@ -104,7 +104,7 @@ def as_text(string: PauliString) -> str:
     return cut_name(" ".join(f"{letter}{qubit}" for qubit, letter in string), 60) or "I"
 
 
-def _values_of(drive: Drive, size: float, times: list[float]) -> Array:
+def values_of(drive: Drive, size: float, times: list[float]) -> Array:
     """All are checked at once. Only if that fails is each checked alone, to say when."""
     try:
         values = np.array(list(map(drive, times))).reshape(len(times))
@@ -115,7 +115,7 @@ def _values_of(drive: Drive, size: float, times: list[float]) -> Array:
             raise ValueError(f"it gives {values[0]:.6g}, so the Hamiltonian is not Hermitian")
     except (ArithmeticError, ValueError, TypeError) as error:
         if len(times) > 1:
-            return np.concatenate([_values_of(drive, size, [time]) for time in times])
+            return np.concatenate([values_of(drive, size, [time]) for time in times])
         fix = "have it give one finite, real number for every time. Write a complex drive as two pairs."
         raise BadInput(f"a drive fails at the time {times[0]:.6g}: {error}.", fix) from None
     return np.asarray(values.real, float)

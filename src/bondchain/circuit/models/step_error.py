@@ -26,7 +26,7 @@ class Rates:
         for number, part in enumerate(parts):
             for weight, string in part:
                 sums[[qubit for qubit, _ in string], number] += abs(weight)
-        self._sums = np.unique(sums, axis=0).T
+        self._sums, self.of_each_part = np.unique(sums, axis=0).T, sums.max(axis=0)
 
     def scales(self, drives: Array) -> Array:
         """The energy scale for each row of [..., part]."""
