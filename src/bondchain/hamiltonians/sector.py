@@ -7,7 +7,7 @@ strings are drawn from the cooled state, and a way from the start is sought for 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import combinations, islice
 from typing import NamedTuple
@@ -94,14 +94,12 @@ class Sector:
             windows += sorted({tuple(sorted((a, *pair))) for a, pairs in around for pair in pairs})
         found = dict[Pattern, None]()
         for window in windows:
-            mask = _mask(window)
-            flips = [flip.within(mask) for qubit in window for flip in flips_of[qubit]]
-            reached, _ = _reached({start & mask for start in self._starts}, flips)
-            for value in range(2 ** len(window)):
-                pattern = tuple((qubit, value >> at & 1) for at, qubit in enumerate(window))
-                is_new = not any(pair in found for pair in combinations(pattern, 2))
-                if is_new and _mask(qubit for qubit, bit in pattern if bit) not in reached:
-                    found[pattern] = None
+            flips = [flip.within(_mask(window)) for qubit in window for flip in flips_of[qubit]]
+            reached, _ = _reached({start & _mask(window) for start in self._starts}, flips)
+            removed = set[int]()
+            for pattern, strings in _patterns_in(window):
+                if strings.isdisjoint(reached) and not strings <= removed:
+                    found[pattern], removed = None, removed | strings
         return tuple(found)
 
     def holds(self, state: State) -> bool | None:
@@ -152,6 +150,23 @@ class Sector:
             for first in reversed(firsts):
                 string = min(_reached({string}, self._flips[first : first + WINDOW])[0])
         return string
+
+
+def _patterns_in(window: tuple[int, ...]) -> Iterator[tuple[Pattern, set[int]]]:
+    """Each with the strings that have it. Those that need fewer gates come first."""
+    strings = [_mask(ones) for count in range(len(window) + 1) for ones in combinations(window, count)]
+    for adds in [(False, False), (True, False), (False, True), (True, True)][: 1 if len(window) == 2 else 4]:
+        for a, b in combinations(window, 2):
+            third = next((qubit for qubit in window if qubit not in (a, b)), None)
+            added = third if adds[0] else None, third if adds[1] else None
+            by_bits = defaultdict[tuple[bool, bool], set[int]](set)
+            for string in strings:
+                of_third = third is not None and bool(string >> third & 1)
+                of_a, of_b = (
+                    bool(string >> at & 1) ^ (of_third and own) for at, own in zip((a, b), adds, strict=True)
+                )
+                by_bits[of_a, of_b].add(string)
+            yield from ((Pattern((a, b), bits, added), own) for bits, own in by_bits.items())
 
 
 def _is_plain_hop(flipped: tuple[int, ...], links: Links) -> bool:

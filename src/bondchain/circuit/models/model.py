@@ -25,10 +25,19 @@ _Number = Annotated[float, Meta(gt=-MAX_WEIGHT, lt=MAX_WEIGHT)]
 _Qubit = Annotated[int, Meta(ge=0)]
 _Factor = tuple[_Qubit, Annotated[str, Meta(pattern="^[XYZ]$", max_length=1)]]
 _String = Annotated[tuple[_Factor, ...], Meta(max_length=WIDEST_TERM)]
-# Bits that two or three qubits have together.
-Pattern = Annotated[
-    tuple[tuple[_Qubit, Annotated[int, Meta(ge=0, le=1)]], ...], Meta(min_length=2, max_length=3)
-]
+
+
+class Pattern(Struct, frozen=True, array_like=True):
+    """Bits that two qubits have together."""
+
+    qubits: tuple[_Qubit, _Qubit]
+    bits: tuple[bool, bool]
+    # For each, a third qubit whose bit is first added to its own, or None.
+    added: tuple[_Qubit | None, _Qubit | None] = (None, None)
+
+    @property
+    def all_qubits(self) -> list[int]:
+        return sorted([*self.qubits, *{each for each in self.added if each is not None}])
 
 
 class Ramps(Struct, frozen=True, forbid_unknown_fields=True):
@@ -69,8 +78,8 @@ def decode_model(data: bytes) -> SpinModel:
         raise Corrupt(f"the model is malformed: {error}") from None
     if (model.forbidden or model.real_ramp_count) and not model.cools:
         raise Corrupt("the model does not cool, but has fields that are only for cooling")
-    strings = [*(string for part in model.parts for _, string in part), *model.forbidden]
-    supports = ([qubit for qubit, _ in string] for string in strings)
+    supports = [[qubit for qubit, _ in string] for part in model.parts for _, string in part]
+    supports += [pattern.all_qubits for pattern in model.forbidden]
     if not all(a < b for qubits in supports for a, b in pairwise([*qubits, model.qubit_count])):
         raise Corrupt("the model has a term whose qubits do not ascend, or do not exist")
     if not all(_fits(ramps, model) for ramps in (model.ramps, model.longer) if ramps):

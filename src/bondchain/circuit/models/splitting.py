@@ -25,9 +25,6 @@ from bondchain.readout.ladders import MATRICES
 
 ROUNDING = 1e-15  # An entry that is so much smaller than the largest has cancelled.
 SAME_DRIVE = 1e-7  # A drive that differs by a larger share on the two sides of a moment has a jump there.
-DAMPING = (
-    0.02  # Of a forbidden pattern on three qubits, in each pair of ramps. No step magnifies one so much.
-)
 _BARRIER = np.array([[NONE, NONE, 0]], np.int32)
 _OVERFLOW = "the model's weights, drives and times overflow in their product.", "choose other units."
 
@@ -35,7 +32,7 @@ _OVERFLOW = "the model's weights, drives and times overflow in their product.", 
 def as_circuit(model: SpinModel, groups: Sequence[Group], ramps: Ramps) -> Parsed:
     """It has a barrier at each time but the last."""
     order, areas = _exponentials(ramps, len(groups), model.real_ramp_count)
-    guard = join([NOTHING, *map(_suppressing, model.forbidden)])
+    guard = join([NOTHING, *map(_removing, model.forbidden)])
     sizes = [sum(1 + 2 * len(term.rest) for term in group) for group in groups]
     check_gate_count(
         sum(sizes[group] + len(guard.rows) * (not group) for group in order if group is not None)
@@ -98,21 +95,17 @@ def _phases(model: SpinModel, ramps: Ramps) -> Array:
     return np.asarray(np.exp(-1j * angles)[:, None, None] * np.diag([1, 1, 0, 0]))
 
 
-def _suppressing(pattern: Pattern) -> Operations:
-    """Gates that remove a pattern on two qubits, or damp one on three, and do nothing to any other."""
+def _removing(pattern: Pattern) -> Operations:
+    """Only one of these gates is not unitary, and that leaves all other states as they are.
 
-    def scaling(one: int, other: int, factor: float) -> Array:
-        return np.diag(np.where(np.arange(4) == 2 * one + other, factor, 1).astype(complex))
-
-    (a, of_a), (b, of_b), *third = pattern
-    if not third:
-        return Operations(np.array([[a, b, 0]], np.int32), scaling(of_a, of_b, 0)[None])
-    ((c, of_c),), root = third, DAMPING**0.5
-    # Both a and b have their bits just if each has, less whether only one has, makes 2.
-    matrices = [scaling(of_a, of_c, root), scaling(of_b, of_c, root), _controlled("Z", "X")]
-    matrices.append(scaling(1 ^ of_a ^ of_b, of_c, 1 / root))
-    rows = [[a, c, 0], [b, c, 1], [a, b, 2], [b, c, 3], [a, b, 2]]
-    return Operations(np.array(rows, np.int32), np.array(matrices))
+    Gates that would only damp it together, as for three given bits, let the chain drift from canonical form.
+    """
+    projector = np.diag(np.arange(4) != 2 * pattern.bits[0] + pattern.bits[1])
+    adding = [
+        [third, own, 1] for own, third in zip(pattern.qubits, pattern.added, strict=True) if third is not None
+    ]
+    rows = np.array([*adding, [*pattern.qubits, 0], *reversed(adding)], np.int32)
+    return Operations(rows, np.array([projector, _controlled("Z", "X")], complex))
 
 
 def _gates(group: Group, areas: Array, cools: bool) -> Operations:
