@@ -391,8 +391,8 @@ def why_not_met(ladder: Ladder, climb: Climb, result: Result) -> str:
     if AIM * ladder.tolerance < MARGIN * least_bar:
         if result.start_digest:  # A Hamiltonian's steps may have made that state.
             return (
-                f"{missed} Rounding and the start state's own error make a bar of {least_bar:.1e}, so choose a "
-                "larger tolerance. If `evolve` made that state, a shorter step there would help."
+                f"{missed} Rounding and the start state's own error make a bar of {least_bar:.1e}, so choose "
+                "a larger tolerance. If `evolve` made that state, a shorter step there would help."
             )
         return f"{missed} Rounding alone makes a bar of {least_bar:.1e}, so choose a larger tolerance."
     safe_cutoff = max(_safe_cutoff(terms, result.held_count, last.layer, ladder.tolerance), LEAST_CUTOFF)
