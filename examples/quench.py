@@ -16,7 +16,8 @@ def xxz(coupling):
     return [f"0.25 X{i} X{i + 1} + 0.25 Y{i} Y{i + 1} + {coupling / 4} Z{i} Z{i + 1}" for i in range(n - 1)]
 
 
-ground = bondchain.ground_state(xxz(4.0), 32, start_bits=[i % 2 for i in range(n)])
+pinning = f"-0.5 Z0 + 0.5 Z{n - 1}"  # It chooses one of the two Néel orders, whose levels are very close.
+ground = bondchain.ground_state([*xxz(4.0), pinning], 32, start_bits=[i % 2 for i in range(n)])
 print(f"energy {ground.energy:.8f}, variance {ground.variance:.1e}")
 
 pair, times = f"Z{n // 2 - 2} Z{n // 2 + 1}", np.linspace(0, 5, 11)

@@ -85,13 +85,13 @@ def test_disordered_chain(tmp_path, monkeypatch):
 
 
 def test_quench(tmp_path):
-    def xxz(coupling):
+    def xxz(coupling, *more):
         sizes = ("XX", 0.25), ("YY", 0.25), ("ZZ", coupling / 4)
         terms = [(pair, [i, i + 1], size) for i in range(7) for pair, size in sizes]
-        return np.linalg.eigh(SparsePauliOp.from_sparse_list(terms, 8).to_matrix())
+        return np.linalg.eigh(SparsePauliOp.from_sparse_list([*terms, *more], 8).to_matrix())
 
     (energy, _), *rows = example("quench", tmp_path, 8)
-    (before, states), (after, basis) = xxz(4), xxz(0.5)
+    (before, states), (after, basis) = xxz(4, ("Z", [0], -0.5), ("Z", [7], 0.5)), xxz(0.5)
     assert len(rows) == 11 and energy == pytest.approx(before[0], abs=1e-6)
     for time, value, _ in rows:
         state = Statevector(basis @ (np.exp(-1j * time * after) * (basis.conj().T @ states[:, 0])))

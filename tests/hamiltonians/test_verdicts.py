@@ -203,7 +203,7 @@ def test_a_state_carries_the_error_of_its_steps(accuracy, tmp_path):
     first = evolve(exact.text(CHAIN), 3, keep_state=True, **options, **accuracy)
     for state in first, tmp_path / "state":
         second = evolve(exact.text(CHAIN), 0.01, start_state=state, error_bars=True, cutoff=1e-24)
-        assert (1e-6 < abs(second.values - z_after(3.01))).any()
+        assert (abs(second.values - z_after(3.01)) > 1e-6).any()
         assert (abs(second.values - z_after(3.01)) < second.estimated_errors).all()
     with pytest.warns(UserWarning, match="shorter step there"):
         read = bondchain.run(QuantumCircuit(6), 16, start_state=first, tolerance=1e-6, cutoff=1e-24)

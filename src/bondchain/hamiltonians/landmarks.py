@@ -26,14 +26,14 @@ DEEPEST, MOST_PARTS, MOST_HELD = 4, 32, 2**14  # A function's variable may be an
 
 
 def landmarks_of(drive: Drive, end: float, most: int) -> Array:
-    """Those between 0 and `end`, ascending. It makes at most so many calls, and takes so many held numbers."""
+    """Those between 0 and `end`, ascending. It takes at most so many calls, and held numbers."""
     grain, found = 256 * math.ulp(end), dict[int, float]()
     pending = [end * at / FIRST_CALLS for at in range(FIRST_CALLS)]
     held = list(islice(_held_by(drive, DEEPEST), most))
     for time in islice(pending, most):
         noted, held = held, []
         with suppress(Exception), np.errstate(all="ignore"):
-            drive(_Watched(time, 1.0, time, noted))
+            drive(_WatchedTime(time, 1.0, time, noted))
         for each in (each for each in noted if 0 < each < end - 2 * grain):
             if found.keys().isdisjoint(range((place := round(each / grain)) - 1, place + 2)):
                 found[place] = each
@@ -60,7 +60,7 @@ def _held_by(thing: Any, depth: int) -> Iterator[float]:
 def _arithmetic(apply: Callable[..., Any], slope_of: Callable[..., float], is_reflected: bool = False) -> Any:
     """`slope_of` takes both operands and then both their slopes."""
 
-    def method(self: "_Watched", other: Any) -> Any:
+    def method(self: "_WatchedTime", other: Any) -> Any:
         if not isinstance(other, int | float):
             return NotImplemented
         order = -1 if is_reflected else 1
@@ -74,7 +74,7 @@ def _arithmetic(apply: Callable[..., Any], slope_of: Callable[..., float], is_re
 
 
 def _comparison(apply: Callable[..., Any]) -> Any:
-    def method(self: "_Watched", other: Any) -> Any:
+    def method(self: "_WatchedTime", other: Any) -> Any:
         _ = self - other
         return apply(float(self), other)
 
@@ -86,14 +86,14 @@ def _product_slope(a: float, b: float, of_a: float, of_b: float) -> float:
     return 0.0 if of_a and of_b else a * of_b + b * of_a
 
 
-class _Watched(float):
+class _WatchedTime(float):
     """A value that is linear in time, around the time of the call."""
 
     slope: float
     time: float
     noted: list[float]
 
-    def __new__(cls, value: float, slope: float, time: float, noted: list[float]) -> "_Watched":
+    def __new__(cls, value: float, slope: float, time: float, noted: list[float]) -> "_WatchedTime":
         self = super().__new__(cls, value)
         self.slope, self.time, self.noted = slope, time, noted
         return self
@@ -102,7 +102,7 @@ class _Watched(float):
         if not slope:
             return value
         self.noted.append(self.time - value / slope)
-        return _Watched(value, slope, self.time, self.noted)
+        return _WatchedTime(value, slope, self.time, self.noted)
 
     __add__ = __radd__ = _arithmetic(operator.add, lambda a, b, of_a, of_b: of_a + of_b)
     __sub__ = _arithmetic(operator.sub, lambda a, b, of_a, of_b: of_a - of_b)
@@ -126,7 +126,7 @@ class _Watched(float):
         """NumPy's arithmetic on two numbers is watched as Python's is. With an array, each entry is met."""
         if (apply := _UFUNCS.get(function)) and method == "__call__" and not options:
             if not any(map(np.ndim, operands)):
-                own = apply(*(each if isinstance(each, _Watched) else float(each) for each in operands))
+                own = apply(*(each if isinstance(each, _WatchedTime) else float(each) for each in operands))
                 return np.bool_(own) if isinstance(own, bool) else own
             if function not in (np.multiply, np.divide, np.remainder):
                 other = operands[operands[0] is self]
@@ -146,7 +146,7 @@ class _Watched(float):
 def _plain(value: Any) -> Any:
     if isinstance(value, list | tuple):
         return [_plain(each) for each in value]
-    return float(value) if isinstance(value, _Watched) else value
+    return float(value) if isinstance(value, _WatchedTime) else value
 
 
 _UFUNCS: dict[Any, Callable[..., Any]] = {

@@ -14,8 +14,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bondchain.circuit.models.flips import Links, by_flips, flipped_by
-from bondchain.circuit.models.model import Pattern
+from bondchain.circuit.models.flips import Linking, by_flips, flipped_by
+from bondchain.circuit.models.model import BitPattern
 from bondchain.errors import BadInput
 from bondchain.frontend.state import State
 from bondchain.readout.request import PauliString, PauliSum
@@ -35,7 +35,7 @@ class _Flip(NamedTuple):
     linked: frozenset[int]  # and their values at which it takes place.
 
     @classmethod
-    def of(cls, qubits: Iterable[int], links: Links) -> "_Flip":
+    def of(cls, qubits: Iterable[int], links: Linking) -> "_Flip":
         values = np.flatnonzero(links.table).tolist()
         spread = (
             _mask(qubit for at, qubit in enumerate(links.qubits) if value >> at & 1) for value in values
@@ -51,8 +51,8 @@ class _Flip(NamedTuple):
 
 class Sector:
     def __init__(self, terms: PauliSum, start: str | State) -> None:
-        self._start, sums, anywhere = start, by_flips(terms), Links((), np.ones(1, bool))
-        self._links = {flipped: Links.of(own) or anywhere for flipped, own in sorted(sums.items())}
+        self._start, sums, anywhere = start, by_flips(terms), Linking((), np.ones(1, bool))
+        self._links = {flipped: Linking.of(own) or anywhere for flipped, own in sorted(sums.items())}
         self._tied = {flipped: links for flipped, links in self._links.items() if not links.table.all()}
         hops = {flipped for flipped, links in self._tied.items() if _is_plain_hop(flipped, links)}
         wide = (string for _, string in terms if len(string) > 2 and flipped_by(string) not in hops)
@@ -76,7 +76,7 @@ class Sector:
         return not any(own.table[_mask(at for at, bit in enumerate(bits) if bit)] for own, bits in values)
 
     @cached_property
-    def forbidden(self) -> tuple[Pattern, ...]:
+    def forbidden(self) -> tuple[BitPattern, ...]:
         """Patterns on qubits of the tied flips that no string of the sector has."""
         if not self.obstacle:
             return ()
@@ -92,7 +92,7 @@ class Sector:
         ):  # The gates of a triple would spoil a count's blocks.
             around = ((a, islice(combinations(sorted(near[a]), 2), MOST_TRIPLES_PER_QUBIT)) for a in near)
             windows += sorted({tuple(sorted((a, *pair))) for a, pairs in around for pair in pairs})
-        found = dict[Pattern, None]()
+        found = dict[BitPattern, None]()
         for window in windows:
             flips = [flip.within(_mask(window)) for qubit in window for flip in flips_of[qubit]]
             reached, _ = _reached({start & _mask(window) for start in self._starts}, flips)
@@ -152,7 +152,7 @@ class Sector:
         return string
 
 
-def _patterns_in(window: tuple[int, ...]) -> Iterator[tuple[Pattern, set[int]]]:
+def _patterns_in(window: tuple[int, ...]) -> Iterator[tuple[BitPattern, set[int]]]:
     """Each with the strings that have it. Those that need fewer gates come first."""
     strings = [_mask(ones) for count in range(len(window) + 1) for ones in combinations(window, count)]
     for adds in [(False, False), (True, False), (False, True), (True, True)][: 1 if len(window) == 2 else 4]:
@@ -166,10 +166,10 @@ def _patterns_in(window: tuple[int, ...]) -> Iterator[tuple[Pattern, set[int]]]:
                     bool(string >> at & 1) ^ (of_third and own) for at, own in zip((a, b), adds, strict=True)
                 )
                 by_bits[of_a, of_b].add(string)
-            yield from ((Pattern((a, b), bits, added), own) for bits, own in by_bits.items())
+            yield from ((BitPattern((a, b), bits, added), own) for bits, own in by_bits.items())
 
 
-def _is_plain_hop(flipped: tuple[int, ...], links: Links) -> bool:
+def _is_plain_hop(flipped: tuple[int, ...], links: Linking) -> bool:
     """Or the making of a pair, times any one string."""
     return len(links.qubits) == 2 and set(links.qubits) <= set(flipped)
 

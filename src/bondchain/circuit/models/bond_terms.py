@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bondchain.circuit.models.flips import Links, are_tied, by_flips, is_imaginary
+from bondchain.circuit.models.flips import Linking, are_tied, by_flips, is_imaginary
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import PauliString, PauliSum
 
@@ -45,7 +45,7 @@ Strings = dict[PauliString, Array]  # With the weight that each has in every par
 Group = dict[BondTerm, Strings]
 
 
-class _Run(NamedTuple):
+class _TermRun(NamedTuple):
     """Bond terms that follow each other. Most runs have just one."""
 
     qubits: list[int]
@@ -56,7 +56,7 @@ def groups_of(parts: Sequence[PauliSum]) -> list[Group]:
     """The two largest come first and last, as those are applied half as often. None has a constant."""
     terms = _bond_terms(parts)
 
-    def commute(one: _Run, other: _Run) -> bool:
+    def commute(one: _TermRun, other: _TermRun) -> bool:
         these, those = ([string for term in run.terms for string in terms[term]] for run in (one, other))
         pairs = product(map(dict, these), those)
         return not any(sum(a.get(qubit, letter) != letter for qubit, letter in b) % 2 for a, b in pairs)
@@ -65,7 +65,9 @@ def groups_of(parts: Sequence[PauliSum]) -> list[Group]:
     by_tie = defaultdict[object, list[BondTerm]](list)
     for term in (term for term in terms if term not in fields):
         by_tie[term.tie or term].append(term)
-    runs = [_Run(sorted({*chain(*(term.qubits for term in own))}), sorted(own)) for own in by_tie.values()]
+    runs = [
+        _TermRun(sorted({*chain(*(term.qubits for term in own))}), sorted(own)) for own in by_tie.values()
+    ]
     around = _by_qubit(runs)
     is_chain = all(len(each) <= 2 for each in around.values()) and not any(t.rest or t.tie for t in terms)
     coloured = _coloured(runs, lambda one, other: not is_chain and commute(one, other))
@@ -112,7 +114,7 @@ def _core_of(
     flipped: tuple[int, ...], terms: PauliSum, all_flipped: dict[tuple[int, ...], list[PauliSum]]
 ) -> tuple[int, ...]:
     """Of three or more, the two qubits between which a particle most likely hops. Then no gate loses it."""
-    if len(flipped) < 3 or not (links := Links.of(terms)):
+    if len(flipped) < 3 or not (links := Linking.of(terms)):
         return ()
 
     def rank(pair: tuple[int, int]) -> tuple[int, ...]:
@@ -123,7 +125,7 @@ def _core_of(
     return min(pairs, key=rank) if pairs else ()
 
 
-def _by_qubit(runs: Sequence[_Run]) -> dict[int, list[int]]:
+def _by_qubit(runs: Sequence[_TermRun]) -> dict[int, list[int]]:
     """The numbers of the runs on each."""
     found = defaultdict(list)
     for number, run in enumerate(runs):
@@ -132,7 +134,9 @@ def _by_qubit(runs: Sequence[_Run]) -> dict[int, list[int]]:
     return found
 
 
-def _coloured(runs: Sequence[_Run], may_share: Callable[[_Run, _Run], bool]) -> list[list[_Run]]:
+def _coloured(
+    runs: Sequence[_TermRun], may_share: Callable[[_TermRun, _TermRun], bool]
+) -> list[list[_TermRun]]:
     """Each run, the shortest first, joins the first set in which it may share qubits with the others."""
     runs = sorted(runs, key=lambda each: (each.qubits[-1] - each.qubits[0], each))
     colours, around = list[int](), _by_qubit(runs)
@@ -140,13 +144,13 @@ def _coloured(runs: Sequence[_Run], may_share: Callable[[_Run, _Run], bool]) -> 
         met = (other for qubit in run.qubits for other in around[qubit] if other < number)
         taken = {colours[other] for other in met if not may_share(run, runs[other])}
         colours.append(min(set(range(len(taken) + 1)) - taken))
-    sets = [list[_Run]() for _ in set(colours)]
+    sets = [list[_TermRun]() for _ in set(colours)]
     for run, colour in zip(runs, colours, strict=True):
         sets[colour].append(run)
     return sets
 
 
-def _in_layers(group: list[_Run]) -> list[_Run]:
+def _in_layers(group: list[_TermRun]) -> list[_TermRun]:
     if max(Counter(qubit for run in group for qubit in run.qubits).values()) > MOST_SPARSE_PARTNERS:
         return sorted(group, key=lambda run: run.terms)
     return [run for layer in _coloured(group, lambda *_: False) for run in layer]

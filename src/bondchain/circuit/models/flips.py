@@ -35,12 +35,12 @@ def by_flips(terms: Iterable[tuple[float, PauliString]]) -> dict[tuple[int, ...]
     return dict(found)
 
 
-class Links(NamedTuple):
+class Linking(NamedTuple):
     qubits: tuple[int, ...]  # Those on which it depends whether the strings link a bit string to another.
     table: Array  # For each value of those, with the first as the lowest bit: they do.
 
     @classmethod
-    def of(cls, terms: PauliSum) -> "Links | None":
+    def of(cls, terms: PauliSum) -> "Linking | None":
         """The strings flip the same qubits. None if the table would be too large."""
         signs = [{qubit for qubit, letter in string if letter != "X"} for _, string in terms]
         qubits = tuple(sorted(set.union(*signs) - set.intersection(*signs)))
@@ -63,4 +63,4 @@ class Links(NamedTuple):
 
 
 def are_tied(terms: PauliSum) -> bool:
-    return len(terms) > 1 and not ((links := Links.of(terms)) and links.table.all())
+    return len(terms) > 1 and not ((links := Linking.of(terms)) and links.table.all())

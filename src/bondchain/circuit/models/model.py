@@ -27,7 +27,7 @@ _Factor = tuple[_Qubit, Annotated[str, Meta(pattern="^[XYZ]$", max_length=1)]]
 _String = Annotated[tuple[_Factor, ...], Meta(max_length=WIDEST_TERM)]
 
 
-class Pattern(Struct, frozen=True, array_like=True):
+class BitPattern(Struct, frozen=True, array_like=True):
     """Bits that two qubits have together."""
 
     qubits: tuple[_Qubit, _Qubit]
@@ -59,7 +59,9 @@ class SpinModel(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=T
     longer: Ramps | None = None  # With twice the step, for a ladder.
     cools: bool = False  # Time is imaginary.
     real_ramp_count: Annotated[int, Meta(ge=0)] = 0  # It is real in so many ramps at the start all the same.
-    forbidden: tuple[Pattern, ...] = ()  # Cooling takes these out, lest it magnify what rounding puts there.
+    forbidden: tuple[
+        BitPattern, ...
+    ] = ()  # Cooling takes these out, lest it magnify what rounding puts there.
     key_suffix: str = ""  # One call may take several jobs, which then share a folder.
 
     @property

@@ -16,7 +16,7 @@ from itertools import pairwise
 import numpy as np
 
 from bondchain.circuit.models.bond_terms import BondTerm, Group, Strings
-from bondchain.circuit.models.model import Pattern, Ramps, SpinModel
+from bondchain.circuit.models.model import BitPattern, Ramps, SpinModel
 from bondchain.circuit.operations import BLANK, NONE, NOTHING, Operations, Parsed, adjoint, distinct, join
 from bondchain.circuit.refusals import Refusal, check_gate_count
 from bondchain.mps.tensor import Array
@@ -95,7 +95,7 @@ def _phases(model: SpinModel, ramps: Ramps) -> Array:
     return np.asarray(np.exp(-1j * angles)[:, None, None] * np.diag([1, 1, 0, 0]))
 
 
-def _removing(pattern: Pattern) -> Operations:
+def _removing(pattern: BitPattern) -> Operations:
     """Only one of these gates is not unitary, and that leaves all other states as they are.
 
     Gates that would only damp it together, as for three given bits, let the chain drift from canonical form.
