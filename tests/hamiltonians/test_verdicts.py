@@ -11,7 +11,6 @@ import bondchain
 from bondchain import BadInput
 from bondchain.circuit import refusals
 from bondchain.circuit.compiler import write_compiled
-from bondchain.circuit.models import writing
 from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.circuit.options import CompileOptions
 from bondchain.hamiltonians import evolution
@@ -234,5 +233,5 @@ def test_models_that_are_too_large_are_refused_by_name(tmp_path, monkeypatch):
             write_compiled(model, tmp_path / "program", CompileOptions(keep_barriers=True))
 
     refused("big: .* overflow", 9.9e99, 20_000, False)
-    monkeypatch.setattr(writing, "MOST_COOLED_BYTES", 2**16)
+    monkeypatch.setattr("bondchain.circuit.models.model.MOST_COOLED_BYTES", 2**16)
     refused("big: .* 20,000 terms take over", 1e-3, 2, True)

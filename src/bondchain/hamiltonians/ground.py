@@ -14,6 +14,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from bondchain.circuit.models.flips import flipped_by
+from bondchain.circuit.models.model import check_fits_header
+from bondchain.circuit.refusals import Refusal
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.keywords import keywords_in_errors
@@ -92,6 +94,10 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
     if hamiltonian.drives:
         raise BadInput("a Hamiltonian that depends on time has no one ground state.", "give it at one time.")
     _check_keeps_sector(terms := hamiltonian.parts[0])
+    try:
+        check_fits_header(terms)
+    except Refusal as refusal:
+        raise BadInput(refusal.problem, refusal.fix) from None
     search = _Search(job, terms, hamiltonian.qubit_count, time, call)
     try:
         return (yield from search.run())

@@ -42,6 +42,8 @@ class Linking(NamedTuple):
     @classmethod
     def of(cls, terms: PauliSum) -> "Linking | None":
         """The strings flip the same qubits. None if the table would be too large."""
+        if len(terms) == 1:
+            return cls((), np.ones(1, bool))
         signs = [{qubit for qubit, letter in string if letter != "X"} for _, string in terms]
         qubits = tuple(sorted(set.union(*signs) - set.intersection(*signs)))
         if len(qubits) > WIDEST_TABLE:

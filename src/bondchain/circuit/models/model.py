@@ -11,15 +11,16 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from bondchain.circuit.refusals import MAX_QUBITS
+from bondchain.circuit.refusals import MAX_QUBITS, Refusal
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Header
-from bondchain.readout.request import MAX_POINTS, MAX_WEIGHT
+from bondchain.mps.program import MAX_HEADER_BYTES, Header
+from bondchain.readout.request import MAX_POINTS, MAX_WEIGHT, PauliSum
 from bondchain.results.ladder import Ladder
 
 MAGIC = b"bondchain model 1\n"
 WIDEST_TERM = 8  # In qubits. Each beyond two costs two more gates in every ramp, and entangles on the way.
+MOST_COOLED_BYTES = MAX_HEADER_BYTES - 2**20  # A header holds the terms, beside the orders of the qubits.
 
 _Number = Annotated[float, Meta(gt=-MAX_WEIGHT, lt=MAX_WEIGHT)]
 _Qubit = Annotated[int, Meta(ge=0)]
@@ -98,6 +99,12 @@ def _fits(ramps: Ramps, model: SpinModel) -> bool:
         and all(a < b and b % 2 == 0 for a, b in pairwise([-1, *readings]))
         and readings[-1] == count
     )
+
+
+def check_fits_header(cooled: PauliSum) -> None:
+    if len(msgspec.msgpack.encode(cooled)) > MOST_COOLED_BYTES:
+        problem = f"the Hamiltonian's {len(cooled):,} terms take over {MOST_COOLED_BYTES >> 20} MiB."
+        raise Refusal(problem, "a ground state can have about 400,000 terms. Take a shorter chain.")
 
 
 def check_suits_settings(header: Header, truncation: Truncation, ladder: Ladder | None) -> None:

@@ -6,22 +6,19 @@ from itertools import chain
 from typing import IO, Any
 
 import numpy as np
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.circuit.models.bond_terms import groups_of
-from bondchain.circuit.models.model import Ramps, SpinModel
+from bondchain.circuit.models.model import Ramps, SpinModel, check_fits_header
 from bondchain.circuit.models.splitting import as_circuit
 from bondchain.circuit.models.step_error import step_distance
 from bondchain.circuit.operations import RoutedGates
 from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.basis import StartOutline
-from bondchain.mps.program import MAX_HEADER_BYTES, PAIR_MAGIC, Header
+from bondchain.mps.program import PAIR_MAGIC, Header
 from bondchain.mps.tensor import Array
 from bondchain.reference.editing import staircase_bonds
-
-MOST_COOLED_BYTES = MAX_HEADER_BYTES - 2**20  # The header holds the terms, beside the orders of the qubits.
 
 
 def write_model(
@@ -40,11 +37,7 @@ def write_model(
     if model.cools:
         options, facts["cooled"] = replace(options, cools=True, weaves=False), tuple(model.parts[0])
         model, facts["start_compiler_error"] = replace(model, longer=None), 0.0  # Cooling takes that out.
-        if len(msgpack.encode(facts["cooled"])) > MOST_COOLED_BYTES:
-            problem = (
-                f"the Hamiltonian's {len(model.parts[0]):,} terms take over {MOST_COOLED_BYTES >> 20} MiB."
-            )
-            raise Refusal(problem, "a ground state can have about 400,000 terms. Take a shorter chain.")
+        check_fits_header(model.parts[0])
         if _may_fuse_steps(model):  # One gate for all steps would leave nothing of most states.
             facts["read_barriers"] = [at // 2 for at in model.ramps.readings[:-1]]
             all_pairs = list(range(0, len(model.ramps.lengths) + 1, 2))
