@@ -77,9 +77,9 @@ def test_a_hard_blockade_is_not_converged_before_it_has_cooled():
 
 
 def test_a_start_state_with_a_symmetry_does_not_hide_the_lowest_state():
-    plus = bondchain.State.from_arrays([[[[1], [1]]]] * 6)
-    result = cool(exact.text(CHAIN), start_state=plus)
-    lowest, _ = exact.lowest_in_sector(exact.operator(CHAIN, 6), "010101")
+    terms = [("ZZ", [at, at + 1], -1.0) for at in range(6)] + [("X", [at], 0.9) for at in range(7)]
+    result = cool(exact.text(terms), start_state=bondchain.State.from_arrays([[[[1], [1]]]] * 7))
+    lowest, _ = exact.lowest_in_sector(exact.operator(terms, 7), "0" * 7)
     assert result.converged and result.energy == pytest.approx(lowest, abs=1e-6)
 
 
