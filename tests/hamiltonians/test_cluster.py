@@ -167,9 +167,9 @@ def test_drawn_jobs_on_a_cluster(shared):
 
 def test_a_kept_state_carries_the_error_of_its_steps(shared):
     def second_stage(**where):
-        options = {"max_bond": 4, "error_bars": True, "progress": False, **where}
+        options = {"max_bond": 4, "progress": False, **where}
         first = bondchain.evolve("X0 X1 + X1 X2 + Z0 + Z1 + Z2", 5, step=0.3, keep_state=True, **options)
-        return first.step_distance, bondchain.evolve("X0", 0.1, start_state=first, **options)
+        return first.step_distance, bondchain.evolve("X0", 0.1, start_state=first, error_bars=True, **options)
 
     (distance, there), (_, here) = second_stage(**shared.where), second_stage()
     assert there.error_bars == here.error_bars and min(there.errors) > 2 * distance > 1e-6
