@@ -1,5 +1,7 @@
 # Ground states by imaginary time
 
+Later work: [second-start.md](second-start.md) and [sectors.md](sectors.md).
+
 **The problem.** A quench needed a start from another program, whose DMRG took seven times as long as the quench.
 
 The gate takes exp(−τh) as it is, and the chain needs no new gauge on the way. So cooling is an ordinary program. It ends with two staircases of identities,

@@ -1,5 +1,7 @@
 # Evolution under a Hamiltonian: the formula, and the error of its step
 
+Later work: [local-steps.md](local-steps.md).
+
 **The problem.** Users wrote their Trotter steps by hand. An estimate then said 4e-6 where the value was 7e-4 off, since nothing measured the step.
 The order of the terms could lose the charge (12 times the run time), or make a staircase of depth 3,041 in place of 81.
 

@@ -55,7 +55,7 @@ def test_drawn_chains_of_free_fermions(seed):
     assert check_chain_verdict(seed, lengths=(12, 18))
 
 
-@pytest.mark.parametrize("seeds", [[2, 3, 5, 9, 10, 11], [12, 13, 15, 16, 17, 18, 19]])
+@pytest.mark.parametrize("seeds", [[2, 3, 5, 9, 10, 11], [12, 13, 15, 16, 17, 18, 19, 1215]])
 def test_drawn_evolutions_in_two_stages(seeds):
     assert all(map(check_evolve_verdict, seeds))
 

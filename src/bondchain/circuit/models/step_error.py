@@ -15,6 +15,7 @@ from bondchain.readout.request import PauliSum
 
 RAMPS_IN_A_STEP = 12
 DISTANCE_FACTOR = 2.5e-5  # Times the fifth power of each step's angle.
+BEND_WEIGHT = 3
 LONGEST_KNOWN_ANGLE = 4.0  # Beyond it, the order of the formula says nothing.
 
 
@@ -46,9 +47,12 @@ def step_distance(model: SpinModel) -> float:
         return MOST_DISTANCE
     lengths = abs(np.reshape(model.ramps.lengths, (-1, RAMPS_IN_A_STEP)).sum(axis=1))[:, None]
     drives = np.reshape(model.ramps.outer_drives, (-1, RAMPS_IN_A_STEP, len(model.parts)))
-    areas, changes = lengths * abs(drives).max(axis=1), lengths * np.ptp(drives, axis=1)
-    angles = Rates(model.parts, model.qubit_count).of(areas, changes)
+    rates, spans = Rates(model.parts, model.qubit_count), np.ptp(drives, axis=1)
+    angles = rates.of(lengths * abs(drives).max(axis=1), lengths * spans)
+    # A drive that covers much of its range within a step is far from a line there, however weak it is.
+    shares = spans / (abs(drives).max(axis=(0, 1), initial=0) + np.finfo(float).tiny)
+    bends = BEND_WEIGHT * angles * rates.scales(lengths * spans * shares**2)
     if not np.all(angles <= LONGEST_KNOWN_ANGLE):
         return MOST_DISTANCE
     # Rounded, so that it is the same on every machine.
-    return min(float(f"{DISTANCE_FACTOR * np.sum(angles**5):.2g}"), MOST_DISTANCE)
+    return min(float(f"{DISTANCE_FACTOR * np.sum(angles**5 + bends):.2g}"), MOST_DISTANCE)
