@@ -12,7 +12,7 @@ from bondchain.mps.wiring import has_moved
 
 _HARMLESS_IN_HEADER = (
     # What the compiler has found out about the gates. It holds of either program if those are equal.
-    *("swap_count", "symmetry", "speeds", "turns", "synthesis_error"),
+    *("swap_count", "symmetry", "speeds", "turns", "synthesis_error", "step_distance"),
     # What may be asked of the circuit, and how its points are called. The request has what was asked.
     *("every_layers", "every_barriers", "keeps_barriers", "is_compiled", "is_order_forced"),
     *("has_noise_model", "unused_noise", "notes_layout"),
