@@ -118,6 +118,55 @@ def test_a_drain_first_takes_back_and_copies_what_the_ledger_names():
         assert all(cluster.machines[name].volume.holds(file) for name in ("m0", "m1") for file in saved)
 
 
+@pytest.mark.parametrize("backup_knows_the_drain", [False, True])
+def test_a_drained_disk_stops_saying_so_before_it_takes_back_and_is_drained_anew(backup_knows_the_drain):
+    with swaps() as told:
+        told.finish()
+        cluster, disk = told.cluster, told.cluster.machines["m2"].volume
+        saved = set(cluster.saved.copies)
+        for name in saved - disk.entries.keys():
+            holder = cluster.machines[cluster.saved.copies[name][0]].volume
+            disk.restore(disk.image() | {name: holder.image()[name]})
+        if backup_knows_the_drain:
+            command(cluster, Declare("m2", "draining"))
+        backup = told.back_up()
+        delete(told)
+        command(cluster, Declare("m2", "draining"))
+        cluster.until(lambda: disk.holds(DRAINED))
+        told.put_back(backup, away=["m1"])
+        cluster.until(lambda: any(map(disk.holds, saved)))
+        assert not disk.holds(DRAINED)
+        cluster.world.run_for(20)
+        assert not disk.holds(DRAINED) and told.ledger.cluster.machines["m2"] == "draining"
+        switch_on(cluster, ["m1"])
+        cluster.until(lambda: disk.holds(DRAINED))
+        assert all(cluster.machines[name].volume.holds(file) for name in ("m0", "m1") for file in saved)
+
+
+def test_a_cancelled_job_that_has_left_the_trash_since_the_backup_holds_up_no_drain():
+    with swaps() as told:
+        cluster = told.cluster
+        command(cluster, Cancel(told.id))
+        told.settle()
+        backup, holder = told.back_up(), min(next(iter(cluster.saved.copies.values())))
+        delete(told)
+        for volume in (each.volume for each in cluster.machines.values()):
+            volume.excuse([name for entry in volume.trash for name in entry])
+            volume.trash = []
+        told.put_back(backup)
+        command(cluster, Declare(holder, "draining"))
+        cluster.until(lambda: cluster.machines[holder].volume.holds(DRAINED))
+
+
+def test_the_number_of_a_job_that_is_only_in_a_trash_is_not_given_again():
+    with scene(machine_count=3) as cluster:
+        cluster.machines["m2"].volume.trash = [{"r7-bcdfgh/input/a-1.program": Inode()}]
+        cluster.world.run_for(10)
+        cluster.submit()
+        cluster.until(lambda: cluster.observer.ledger.runs)
+        assert cluster.observer.ledger.cluster.last_run == 8
+
+
 def test_a_disk_that_cannot_take_back_holds_nothing_up_and_tries_again():
     with swaps() as told:
         told.finish()
