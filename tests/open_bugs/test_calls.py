@@ -4,6 +4,7 @@ import subprocess
 import sys
 import warnings
 
+import numpy as np
 import pytest
 
 import bondchain
@@ -65,3 +66,11 @@ def test_an_evolution_can_be_given_a_tighter_tolerance_in_its_folder(tmp_path):
         assert bondchain.evolve(
             text(heisenberg(4)), tolerance=tolerance, dir=tmp_path, **options
         ).tolerance_met
+
+
+@open_bug("each time forces a tiny step, whose signal the first rungs cut")
+def test_an_evolution_with_many_times_meets_its_tolerance_in_three_rungs():
+    terms = [f"-Z{at} Z{at + 1}" for at in range(5)] + [f"X{at}" for at in range(6)]
+    options = {"tolerance": 1e-4, "trust": "estimate", "progress": False}
+    result = bondchain.evolve(terms, np.linspace(0, 2, 101), 64, ["Z2", "Y0", "X2 X3"], **options)
+    assert result.tolerance_met and len(result.rungs) <= 3

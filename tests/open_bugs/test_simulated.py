@@ -3,7 +3,7 @@
 from functools import partial
 
 from bondchain.protocol.groups import Blocks, SliceRows
-from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.leader.commands import Cancel, Declare
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.messages import Envelope
 from bondchain.protocol.run.chain import RunController
@@ -17,6 +17,7 @@ from tests.simulation.harm.poison import Poison, Poisoner
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
+from tests.simulation.promises.other_stores import work_of
 from tests.simulation.test_blame import begin
 from tests.simulation.test_choosing_members import member_at_work, narrow_run
 from tests.simulation.test_saving import switch_on
@@ -160,3 +161,28 @@ def test_a_member_whose_link_crawls_is_named_or_let_go():
             return member.name not in status.lenders or member.machine.name in told or member.name in told
 
         demand(comes_true(cluster, is_noticed, 60), cluster.status())
+
+
+@open_bug("a new leader sees no sign of the newer store")
+def test_cancelling_under_a_plain_copy_on_full_disks_leaves_the_newer_stores_work():
+    with swaps() as told:
+        cluster = told.cluster
+        told.save_more(1)
+        told.suspend()
+        backup = told.back_up()
+        told.save_more(2)
+        told.suspend()
+        work, newer = work_of(told.ledger), told.put_back(backup, is_restored=False)
+        cluster.world.run_for(10)
+        told.save_more(6)
+        told.suspend()
+        cluster.crash(cluster.leader())
+        cluster.world.run_for(10)
+        told.save_more(3)
+        told.suspend()
+        told.fill_disks_for(10)
+        command(cluster, Cancel(told.id))
+        told.fill_disks_for(10)
+        told.put_back(newer)
+        cluster.world.run_for(20)
+        demand(told.has(work) and not told.missing(), told.missing())
