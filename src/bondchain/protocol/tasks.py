@@ -395,7 +395,8 @@ class Consultation(NamedTuple):
     decision: Decision
     saved: dict[int, tuple[SavedPoint, ...]]  # By member: the points that the decision is about.
     policy: Policy
-    read: dict[str, list[Point]]  # The same points, by file. Empty if they are too large to keep.
+    read: dict[str, list[Point]]  # The same points, by file. Empty if a child process keeps them.
+    serial: int = 0  # By which that child finds them again.
 
 
 class ConsultPolicy(Task):

@@ -9,6 +9,8 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
     tasks.py        doing the work that a state machine asks for
     members.py      worker processes for the small members of a list
     workshop.py     a coordinator's children, for work on large results
+    judging.py      those that ask a job's policy what to run next
+    turns.py        whose work these children do next, and when it is called off
     disk.py         a machine's folder, where a file appears whole or not at all
     trash.py        where the files of deleted jobs wait in that folder
     formatting.py   the mark that tells a disk from a bare mount point

@@ -9,6 +9,7 @@ Whichever thread has an event takes the lock and hands it to that state machine,
                    follower's copy of the ledger nearly current
     room           watches how much room the store has left, and which stores lie aside
     survey         asks another coordinator for its status
+    turns          each waits for a child that works for a user's job (turns.py)
     etcd           the *guard*, which starts this coordinator's etcd member and keeps it healthy
 
 The API's threads read the core under `lock` or inside `leading`, and send it commands with `ask`.
@@ -28,7 +29,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import lru_cache, partial
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 from msgspec.structs import replace
@@ -49,7 +50,7 @@ from bondchain.protocol.effects import (
     Tick,
 )
 from bondchain.protocol.leader import coordinator as core
-from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke, Ticket
+from bondchain.protocol.leader.commands import Ask, Command, Declare, Revoke, Submit, Ticket
 from bondchain.protocol.leader.handover import (
     POST_EVERY_S,
     PostedReachability,
@@ -61,10 +62,10 @@ from bondchain.protocol.ledger import Changes, Cluster, Ledger, timeline_key
 from bondchain.protocol.messages import Message, Orders, ProgressNote, Report, SequenceNumber
 from bondchain.protocol.names import draw_tag
 from bondchain.protocol.restoration import last_restoration, terms_before_restore
-from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task, TaskDone
-from bondchain.runtime.disk import Disk
+from bondchain.protocol.tasks import CompilePoint, ConsultPolicy, Task, TaskDone
 from bondchain.runtime.etcd_headroom import file_system_of
 from bondchain.runtime.impatient_disk import ImpatientDisk
+from bondchain.runtime.judging import Judges
 from bondchain.runtime.net.copying import Fetcher, fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Service, Stream, StreamListener, Trust, call
@@ -78,9 +79,10 @@ from bondchain.runtime.store.founded import FoundedFlag
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.restored import last_job_to_note, last_job_to_skip
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
-from bondchain.runtime.tasks import consult_afresh, perform
+from bondchain.runtime.tasks import perform
 from bondchain.runtime.tickets import next_ticket
-from bondchain.runtime.workshop import Workshop, in_child
+from bondchain.runtime.turns import CalledOff, Sponsor, Turns
+from bondchain.runtime.workshop import Workshop
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus, Process
 from bondchain.system.memory import limit_heaps
@@ -156,7 +158,9 @@ class CoordinatorProcess:
         self.file_system = file_system_of(config, machine)
         self.disk = ImpatientDisk(self.file_system, partial(fetch_file, trust))
         self.scratch_folder = "incoming_" + re.sub(r"\W", "_", me.name)  # Emptied at each start.
-        self.workshop = Workshop()
+        self.workshop = Workshop(partial(self._sponsor_of, outlasts_end=True))
+        self._judges = Judges(self.disk_root.absolute(), crash_on_error(self._finish_task))
+        self._compilations = Turns(2, 4)  # Of the points of sweeps.
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
@@ -238,6 +242,8 @@ class CoordinatorProcess:
         answer: Future[str | Exception] = Future()
         self._awaited_until_s = time.monotonic() + AWAITED_FOR_S
         self._feed(Ask(command, answer.set_result, ticket))
+        if isinstance(command, Submit) and command.spec.policy.reads_values:
+            self._judges.prepare()
         try:
             value = answer.result(ANSWER_WITHIN_S)
         except TimeoutError:
@@ -277,6 +283,8 @@ class CoordinatorProcess:
         self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
         write_s, read_s = self.file_system.changes.hung_write_s(), self.file_system.reads.hung_read_s()
         self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=write_s, hung_read_s=read_s))
+        for queues in self.workshop, self._judges, self._compilations:
+            queues.stop_unwanted()
         with self.lock:
             self._peers.close_idle()
             self.roster.see_members_down(self._machines_of_members_down())
@@ -382,7 +390,7 @@ class CoordinatorProcess:
         return _proof_of_term(self._secret, term)
 
     def _feed(self, event: core.CoordinatorEvent) -> None:
-        to_flush = []
+        to_flush, of_users = [], []
         with self.lock, self.around_tick() if isinstance(event, Tick) else nullcontext():
             self._has_news |= not isinstance(event, Tick | CallRefused)  # Those keep coming.
             for effect in self._core.handle(event):
@@ -393,12 +401,14 @@ class CoordinatorProcess:
                         self._store_thread.submit(crash_on_error(self._commit), effect)
                     case LogBug(subject, error):
                         log.error("cannot manage %s", subject, exc_info=error)
-                    case ConsultPolicy() if queue := self.workshop.queue_for(effect.files):
-                        queue.submit(crash_on_error(self._do_task), effect, self._consult_in_child)
+                    case ConsultPolicy() | CompilePoint():
+                        of_users.append(effect)
                     case Task():
-                        self._disk_threads.submit(crash_on_error(self._do_task), effect, perform)
+                        self._disk_threads.submit(crash_on_error(self._do_task), effect)
         for peer in filter(None, to_flush):
             peer.flush()
+        for task in of_users:  # Without the lock, as the answer may come on this very thread.
+            self._do_in_turn(task)
 
     def _post(self, address: str, message: Message) -> Peer | None:
         """A message that cannot be encoded is lost, as any may be."""
@@ -412,16 +422,39 @@ class CoordinatorProcess:
             log.exception("cannot send to %s", address)
             return None
 
-    def _consult_in_child(self, task: ConsultPolicy, _: Disk) -> Consultation:
-        decision = in_child(consult_afresh, replace(task, earlier=None), self.disk_root.absolute())
-        return Consultation(decision, task.saved, task.job.policy, read={})
+    def _sponsor_of(self, job: str, outlasts_end: bool = False) -> Sponsor:
+        """Work for a job is wanted until that ends or our term does, or else until the job is deleted."""
+        term = self._core.term
 
-    def _do_task(self, task: Task, do: Callable[[Any, Disk], object]) -> None:
+        def is_wanted() -> bool:
+            if outlasts_end:
+                return job in self._cache.ledger.runs
+            return term is not None and term is self._core.term and job in term.unfinished
+
+        first_run = self._cache.ledger.runs.get(job)
+        return Sponsor(first_run.spec.owner if first_run else "", is_wanted)
+
+    def _do_in_turn(self, task: ConsultPolicy | CompilePoint) -> None:
+        def finish(outcome: Future[object]) -> None:
+            self._finish_task(task, outcome.exception() or outcome.result())
+
+        sponsor = self._sponsor_of(task.run)
+        if isinstance(task, ConsultPolicy):
+            self._judges.consult(task, sponsor)
+        else:
+            compiling = self._compilations.submit(sponsor, partial(perform, task, self.disk), task.watch)
+            compiling.add_done_callback(crash_on_error(finish))
+
+    def _do_task(self, task: Task) -> None:
         try:
-            result = do(task, self.disk)
+            result = perform(task, self.disk)
         except Exception as error:
-            log.warning("%s failed: %s", type(task).__name__, error)
             result = error
+        self._finish_task(task, result)
+
+    def _finish_task(self, task: Task, result: object) -> None:
+        if isinstance(result, Exception) and not isinstance(result, CalledOff):
+            log.warning("%s failed: %s", type(task).__name__, result)
         self._feed(TaskDone(task, result))
 
     # The lease and the store.

@@ -177,10 +177,10 @@ class MemberPool:
             self._put_back(worker)
             return result
 
-    def compile(self, point: ListedCircuit) -> bytes:
+    def compile(self, point: ListedCircuit, watch: Watch | None = None) -> bytes:
         """The program of a sweep's point. A worker that dies is an OSError."""
         try:
-            program = self.run(point, Truncation(1), TurnOrder(only_compiles=True))
+            program = self.run(point, Truncation(1), TurnOrder(only_compiles=True), watch)
         except (WorkerDied, RunFailed) as error:
             raise OSError(f"the process that compiled {point.name} has failed: {error}") from None
         assert isinstance(program, bytes)

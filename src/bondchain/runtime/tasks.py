@@ -6,7 +6,6 @@ import zipfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, lru_cache, partial
-from pathlib import Path
 from typing import IO
 
 import msgspec
@@ -55,10 +54,8 @@ from bondchain.reference.members import (
 )
 from bondchain.reference.start import read_bra, read_start
 from bondchain.results.arithmetic import Scope, within
-from bondchain.results.compact import compacted
 from bondchain.results.members import ListedCircuit, MemberList, Paused, PointProgram
-from bondchain.results.policies import Decision
-from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.disk import Disk
 from bondchain.runtime.members import TurnOverran, pool
 from bondchain.runtime.poured_file import poured_file
 from bondchain.runtime.watched_file import watched
@@ -163,7 +160,7 @@ def _perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.CompilePoint():
             return _compile_point(task, disk)
         case tasks.ConsultPolicy():
-            return _consult_policy(task, disk)
+            return consult_policy(task, disk)
         case _:
             raise NotImplementedError(type(task).__name__)
     return None
@@ -352,19 +349,14 @@ def _compile_point(task: tasks.CompilePoint, disk: Disk) -> PointProgram:
     angles_name, list_name = task.names
     with disk.open(angles_name) as file:
         point = _read_list(list_name, disk).circuit(task.number, file)
-    data, arithmetic = pool.compile(point), own_arithmetic(Scope.COMPILER)
+    data, arithmetic = pool.compile(point, task.watch), own_arithmetic(Scope.COMPILER)
     header = Program(io.BytesIO(data)).header
     name = disk.write(folder_of(angles_name), ".program", lambda file: file.write(data))
     other_arithmetic = "" if arithmetic == within(Scope.COMPILER, task.arithmetic) else arithmetic
     return PointProgram(content_of(name), header.site_count, header.gate_count, other_arithmetic)
 
 
-def consult_afresh(task: tasks.ConsultPolicy, disk_root: Path) -> Decision:
-    """For a child process, which keeps nothing from one time to the next."""
-    return _consult_policy(task, Disk(FileSystem(disk_root)), compacted).decision
-
-
-def _consult_policy(
+def consult_policy(
     task: tasks.ConsultPolicy, disk: Disk, shrink: Callable[[Point], Point] = lambda point: point
 ) -> tasks.Consultation:
     job, earlier = task.job, task.earlier if task.earlier and task.earlier.read else None

@@ -158,7 +158,7 @@ def test_what_a_child_has_written_waits_for_the_next_try_and_is_then_closed():
 
     async def story(queue: ThreadPoolExecutor):
         async def build() -> Response:
-            return QueuedAnswer(queue, write)
+            return QueuedAnswer(queue.submit, write)
 
         first = Try(answers := LargeAnswers(), "ada", build, "r1")
         await asyncio.to_thread(has_begun.wait, 60)

@@ -14,15 +14,15 @@ import asyncio
 import io
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
-from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
-from typing import IO, Any
+from typing import IO, Any, cast
 
 from starlette.requests import ClientDisconnect
 from starlette.responses import Response, StreamingResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from bondchain.runtime.workshop import Queue
 from bondchain.schemas.refusals import Busy
 
 ALIVE_PER_USER = 2
@@ -40,7 +40,7 @@ Check = Callable[[], Awaitable[None]]
 class QueuedAnswer(Response):
     """Stands for the one that `write` makes. While it waits in the queue, it takes no place from others."""
 
-    def __init__(self, queue: Executor, write: Callable[[], Response]) -> None:
+    def __init__(self, queue: Queue, write: Callable[[], Response]) -> None:
         super().__init__()
         self.queue, self.write = queue, write
 
@@ -139,13 +139,13 @@ class LargeAnswers:
             answer = await build()
         if not isinstance(answer, QueuedAnswer):
             return answer
-        turn = answer.queue.submit(answer.write)
+        turn = answer.queue(answer.write)
         written, alone_s = asyncio.wrap_future(turn), 0.0
         while not (await asyncio.wait([written], timeout=LOOK_EVERY_S))[0]:
             alone_s = 0.0 if order.has_caller else alone_s + LOOK_EVERY_S
             if alone_s >= KEPT_IN_A_QUEUE_S and turn.cancel():
                 raise ClientDisconnect
-        return written.result()
+        return cast(Response, written.result())
 
     async def _keep(self, user: str, order: _Order) -> None:
         """Until the answer has been sent, or nobody has come for it."""
