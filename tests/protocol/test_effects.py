@@ -30,3 +30,10 @@ def test_slow_ticks_count_as_time_and_a_pause_among_them_does_not() -> None:
     assert clock.waited_s(0.0) == 15.0
     clock.advance(Tick(75.0, awake_s=0.625))
     assert clock.waited_s(0.0) == 15.625
+
+
+def test_a_tick_of_many_seconds_counts_in_full_if_the_process_was_awake() -> None:
+    clock = Clock()
+    for step in range(6):
+        clock.advance(Tick(4.0 * step, awake_s=3.875))
+    assert clock.waited_s(0.0) == 20.0

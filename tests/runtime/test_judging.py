@@ -61,12 +61,12 @@ def test_endless_judgings_hold_up_nobody_else_and_end_with_their_jobs(tmp_path, 
     with one_host(tmp_path / "cluster") as cluster:
         ada, bob = cluster.user(), cluster.user()
         endless = [climb(ada, tmp_path, ENDLESS) for _ in range(3)]
-        eventually(lambda: len(os.listdir(spinners)) >= 2)
+        eventually(lambda: len(list(spinners.iterdir())) >= 2)
         run = climb(bob, tmp_path, 0.01)
         eventually(lambda: bob.client.status(run, 5).state == "done")
         for each in endless:
             ada.client.cancel(each)
-        eventually(lambda: not any(psutil.pid_exists(int(pid)) for pid in os.listdir(spinners)))
+        eventually(lambda: not any(psutil.pid_exists(int(each.name)) for each in spinners.iterdir()))
 
 
 def test_a_frozen_judge_costs_a_climb_only_another_try(tmp_path):

@@ -4,6 +4,7 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
 
     node.py         a node's process
     coordinator.py  a coordinator's process
+    waking_time.py  how long a coordinator has been awake, and not paused
     tickets.py      telling which of two calls began first
     revocations.py  keeping revocations outside the store
     tasks.py        doing the work that a state machine asks for

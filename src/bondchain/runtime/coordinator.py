@@ -8,6 +8,7 @@ Whichever thread has an event takes the lock and hands it to that state machine,
     handover       one posts how many nodes we reach, and reads how many the others do; another keeps a
                    follower's copy of the ledger nearly current
     room           watches how much room the store has left, and which stores lie aside
+    waking time    tells a pause of the whole process from a slow tick
     survey         asks another coordinator for its status
     turns          each waits for a child that works for a user's job (turns.py)
     etcd           the *guard*, which starts this coordinator's etcd member and keeps it healthy
@@ -82,6 +83,7 @@ from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.tickets import next_ticket
 from bondchain.runtime.turns import CalledOff, Sponsor, Turns
+from bondchain.runtime.waking_time import WakingTime
 from bondchain.runtime.workshop import Workshop
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import BEHIND_NODES, CoordinatorStatus, Process
@@ -178,7 +180,7 @@ class CoordinatorProcess:
         self._disk_threads = Threads(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
         self._awaited_until_s = time.monotonic() + AWAITED_FOR_S
-        self._awake_s = 0.0  # For the next tick: see `Tick`.
+        self._waking_time = WakingTime()
         self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
         notes = self._founded.path.parent
         self.revocations = Revocations(self, trust, self._secret, notes / f"revocations-{name}")
@@ -256,6 +258,7 @@ class CoordinatorProcess:
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
+        start_thread("waking time", self._waking_time.keep_looking)
         start_thread("lease", self._keep_lease)
         start_thread("revocations", self.revocations.keep_swapping)
         start_thread("room", self._keep_watching_room)
@@ -270,19 +273,17 @@ class CoordinatorProcess:
         gc.freeze()  # A full collection stops every thread, and would go through all that has been imported.
         costs_s: deque[float] = deque(maxlen=AVERAGED_TICKS)
         while True:
-            began_s, cpu_before_s = time.monotonic(), time.thread_time()
+            began_s = time.monotonic()
             self._tick(began_s, notice)
-            cpu_s, cost_s = time.thread_time() - cpu_before_s, time.monotonic() - began_s
-            costs_s.append(cost_s)
+            costs_s.append(time.monotonic() - began_s)
             period_s = tick_period_s(costs_s, is_awaited=began_s < self._awaited_until_s)
             self._listen_until_next_tick(began_s + period_s, began_s + max(period_s, LONGEST_TICK_S))
-            self._awake_s = cpu_s + period_s - cost_s
 
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
-        self._has_news = False
+        self._has_news, awake_s = False, self._waking_time.since_last_asked_s()
         self._trust.revoked = self.revocations.machines.union(self._cache.ledger.cluster.revoked)
         write_s, read_s = self.file_system.changes.hung_write_s(), self.file_system.reads.hung_read_s()
-        self._feed(Tick(now_s, time.time(), awake_s=self._awake_s, hung_write_s=write_s, hung_read_s=read_s))
+        self._feed(Tick(now_s, time.time(), awake_s=awake_s, hung_write_s=write_s, hung_read_s=read_s))
         for queues in self.workshop, self._judges, self._compilations:
             queues.stop_unwanted()
         with self.lock:

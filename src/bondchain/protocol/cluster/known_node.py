@@ -16,6 +16,7 @@ class KnownNode(Struct):
     core_share: float | None = None  # The last that it has reported, however long ago.
     shut_out_s: float = -math.inf  # When we learned that it was revoked, if it answered until then.
     is_dead: bool = False  # See roster.py.
+    excused_s: float = 0.0  # `answered_s` is so much later than the truth: see `Roster.excuse_long_step`.
 
     @property
     def identity(self) -> Identity:

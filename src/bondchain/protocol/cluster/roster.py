@@ -101,7 +101,7 @@ class Roster:
         self.term, self.led_since_s = term, self.clock.now_s
         self.store_idle_s = math.inf
         for node in self.nodes.values():
-            node.answered_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S)
+            node.answered_s, node.excused_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S), 0.0
         self.machines.begin_term()
         self.note_own_term(term)
 
@@ -181,7 +181,7 @@ class Roster:
         self._hung_up.pop(identity.address, None)
         echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo
         if echoes_newer_orders or not self.term:  # A follower gives no orders, so to it any report counts.
-            node.answered_s = now_s
+            node.answered_s, node.excused_s = now_s, 0.0
         if report.disk_errors > node.report.disk_errors:
             self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
         if report.echo > node.report.echo and not identity.guest:
@@ -303,6 +303,18 @@ class Roster:
         """Likewise, with the memory that they have last measured."""
         return [self.nodes[name].as_worker() for name in names if name in self.nodes]
 
+    def excuse_long_step(self) -> None:
+        """Call it when the clock has advanced. Between two ticks no orders go out that a node could answer.
+
+        So one slow tick makes no node silent that has been answering. It still counts as part of the grace
+        period, if the node stays silent.
+        """
+        if (surplus_s := self.clock.step_s - Clock.LONGEST_STEP_S) > 0:
+            for name, node in self.nodes.items():
+                if self.silence_s(name) - self.clock.step_s < SILENT_AFTER_S / 2:
+                    node.answered_s += surplus_s
+                    node.excused_s += surplus_s
+
     def silence_s(self, name: str) -> float:
         node = self.nodes.get(name)
         return self.clock.now_s - (node.answered_s if node else self.led_since_s)
@@ -317,7 +329,10 @@ class Roster:
         node = self.nodes.get(name)
         if node and node.is_dead:
             return True
-        waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
+        since_s = node.answered_s if node else self.led_since_s
+        waited_s = self.clock.waited_s(
+            since_s - (node.excused_s if node and not self.responsive(name) else 0.0)
+        )
         return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_candidates else 0.0)
 
     def responsive(self, name: str) -> bool:

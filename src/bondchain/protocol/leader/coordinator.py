@@ -105,6 +105,7 @@ class Coordinator:
                 self.roster.store_room = event
             case Tick():
                 self.clock.advance(event)
+                self.roster.excuse_long_step()
                 self.roster.note_hung_write(self.roster.own_machine, event.hung_write_s)
                 self.roster.note_hung_read(self.roster.own_machine, event.hung_read_s)
                 self._effects += self.handover.tick()
