@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import httpx
+import psutil
 from msgspec.structs import replace
 
 from bondchain.client import Client
@@ -57,9 +58,15 @@ class Cluster:
         self.operator = Client.as_operator(self.config, patience_s=120)
 
     def peak_bytes(self) -> int:
-        """The most memory that the coordinator of a one-host cluster has had."""
+        """The most memory that the coordinator of a one-host cluster has had, and that its front has."""
+        texts = (Path(f"/proc/{each.pid}/status").read_text() for each in self.coordinator_and_front())
+        return sum(int(text.partition("VmHWM:")[2].split()[0]) * 1024 for text in texts)
+
+    def coordinator_and_front(self) -> tuple[psutil.Process, psutil.Process]:
+        """Of a one-host cluster. The front is the coordinator's first child."""
         (pid,) = [each.pid for each in local.processes(self.folder) if each.role == "coordinator"]
-        return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024
+        first_child = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()[0]
+        return psutil.Process(pid), psutil.Process(int(first_child))
 
     def wait_for_files(self) -> None:
         """A new leader does not know where the runs' files are until the machines have listed them."""

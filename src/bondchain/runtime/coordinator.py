@@ -194,8 +194,13 @@ class CoordinatorProcess:
     @property
     def is_leading(self) -> bool:
         """A leader that was paused or cut off doubts itself before another can have taken over."""
-        is_fresh = time.monotonic() - self._renewed_s < self.config.lease_s
-        return is_fresh and self._core.term is not None and not self._core.is_behind
+        return time.monotonic() < self.leads_until_s
+
+    @property
+    def leads_until_s(self) -> float:
+        """Unless the lease is renewed, or the term ends sooner."""
+        has_term = self._core.term is not None and not self._core.is_behind
+        return self._renewed_s + self.config.lease_s if has_term else 0.0
 
     @property
     def better_candidate(self) -> str:

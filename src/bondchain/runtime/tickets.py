@@ -1,15 +1,17 @@
 """Tickets, by which the leader tells which of two calls began first. No client's clock takes part.
 
-A *ticket* is a number that this process gives out, each higher than the last. A client fetches one before
-each try that changes something, and sends it along. So a try that it has given up has a lower ticket than any
-call that begins afterwards, however late it arrives. `CallOrder` in protocol/leader/commands.py acts on that.
+A *ticket* is a number that a coordinator gives out, each higher than the last. It is the time by its host's
+monotonic clock, so that its front can give them out too. A client fetches one before each try that changes
+something, and sends it along. So a try that it has given up has a lower ticket than any call that begins
+afterwards, however late it arrives. `CallOrder` in protocol/leader/commands.py acts on that.
 
 A client gets the number with the name of the term, because no other leader can compare it with its own.
 It also gets the length of the log in protocol/leader/call_log.py, which means the same to every leader.
 """
 
-import itertools
 import re
+import threading
+import time
 
 from bondchain.errors import BadInput
 from bondchain.protocol.leader import call_log
@@ -19,12 +21,15 @@ from bondchain.schemas.answers import FIRST_TICKET_HEADER, TICKET_HEADER
 from bondchain.schemas.refusals import NotLeader
 
 _FORMAT = re.compile(r"(?P<term>\w+)(-(?P<length>[0-9]{1,18}))?-(?P<number>[0-9]{1,18})")
-_numbers = itertools.count(1)
+_lock, _last = threading.Lock(), 0
 
 
 def next_ticket() -> int:
     """Any thread may call it."""
-    return next(_numbers)
+    global _last
+    with _lock:
+        _last = max(_last + 1, time.monotonic_ns())
+        return _last
 
 
 def write_ticket(term: Term) -> str:

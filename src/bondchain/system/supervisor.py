@@ -29,6 +29,7 @@ from bondchain.errors import BadInput
 from bondchain.system import files
 from bondchain.system.children import die_with_parent
 
+FORKS_END_WITHIN_S = 10.0  # Unless one hangs in the kernel.
 RESTART_EVERY_S = 1.0  # At most, for a process that keeps dying.
 SHORTEST_LIFE_S = 5.0  # A child that crashes sooner than this has failed to start.
 MOST_FAILED_STARTS = 10
@@ -155,6 +156,7 @@ def supervise(
             if _STDIN in wait([*watched, _STDIN] if until_stdin_closes else watched, timeout=0.1):
                 return
             for name in [name for name, each in running.items() if not each.is_alive()]:
+                _wait_for_end(running[name])
                 code = running.pop(name).exitcode
                 was_first_start = predecessors[name].exit_code is None
                 if code == _BAD_INPUT and was_first_start:
@@ -172,7 +174,13 @@ def supervise(
         for each in running.values():
             each.kill()  # Every process is built to be killed, so there is no other way to stop.
         for each in running.values():
-            each.join()
+            _wait_for_end(each)
+
+
+def _wait_for_end(process: ForkProcess) -> None:
+    """Also for that of its forks. They are killed only as it ends, and may hold its ports."""
+    process.join()
+    wait([process.sentinel], FORKS_END_WITHIN_S)
 
 
 def _count_failed_start(failed_starts: dict[str, int], name: str) -> None:

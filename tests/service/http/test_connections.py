@@ -60,7 +60,7 @@ def test_a_flood_of_connections_displaces_only_its_own(cluster, tmp_path, has_to
                 link.sendall(unfinished.encode())
 
         assert ada.http.get("/me", timeout=30).is_success
-        assert coordinator(cluster).num_fds() < MOST_FILES // 2 + 50
+        assert all(each.num_fds() < MOST_FILES // 2 + 50 for each in cluster.coordinator_and_front())
         assert ada.client.wait(ada.client.submit(bell(tmp_path), submission())).gate_count == 1
         assert not is_closed(held)
 

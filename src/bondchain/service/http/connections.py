@@ -41,7 +41,7 @@ ROUNDS_TO_GREET = 4
 SHORTAGE_PAUSE_S = 0.01
 
 
-def _name_a_shortage(record: logging.LogRecord) -> bool:
+def name_a_shortage(record: logging.LogRecord) -> bool:
     """asyncio and uvicorn drop a connection that finds no memory, and would log that as they do a bug."""
     error = record.exc_info[1] if record.exc_info else None
     while isinstance(error, Exception) and not is_shortage(error):
@@ -88,7 +88,7 @@ class HttpListener:
         self.needs_tls = bool(settings.ssl) and not allows_plain_http
         SSLProtocol.max_size = TLS_BUFFER_BYTES
         for name in "asyncio", "uvicorn.error":
-            logging.getLogger(name).addFilter(_name_a_shortage)
+            logging.getLogger(name).addFilter(name_a_shortage)
         self.settings, self.uvicorn_state = settings, ServerState()
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for nodes and the store.
         self.unknown_callers = Pool(min(MOST_UNKNOWN_CALLERS, most_files // 8))
@@ -129,12 +129,13 @@ class HttpListener:
 
 
 class Connection(H11Protocol):
-    """One client's connection. An endpoint finds it as `request.state.connection`."""
+    """One client's connection. The application finds it as `connection` in its scope's state."""
 
     def __init__(self, listener: HttpListener, link: socket.socket) -> None:
         super().__init__(listener.settings, listener.uvicorn_state, {"connection": self})
         self.waited_s = 0  # Since the client last made progress.
         self.first_ticket: int | None = next_ticket()  # Its first request began when it was opened.
+        self.is_lost: asyncio.Future[None] = self.loop.create_future()
         self._listener, self._link = listener, link
         self._has_token, self._is_gone = False, False
         self._received_bytes = 0  # Since the client last made progress.
@@ -184,6 +185,11 @@ class Connection(H11Protocol):
         if self.transport is not None:
             self.transport.abort()
 
+    def break_off(self) -> None:
+        """Close it in place of the rest of an answer."""
+        self.cycle.disconnected = True
+        self.transport.close()
+
     def _leave_pools(self) -> None:
         self._is_gone = True
         self._listener.unknown_callers.discard(self)
@@ -212,6 +218,7 @@ class Connection(H11Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._leave_pools()
         super().connection_lost(exc)
+        self.is_lost.set_result(None)
 
     def send_400_response(self, msg: str) -> None:
         """uvicorn answers a malformed body itself, and would let the endpoint answer a second time."""

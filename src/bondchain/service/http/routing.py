@@ -26,7 +26,7 @@ from starlette.types import ASGIApp
 
 from bondchain.errors import BadInput
 from bondchain.protocol.leader.commands import Ticket
-from bondchain.runtime.tickets import next_ticket, read_ticket
+from bondchain.runtime.tickets import read_ticket
 from bondchain.schemas.answers import FIRST_TICKET_HEADER, TICKET_HEADER, Caller, Problem, WaitingCaller
 from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
 from bondchain.service.http.large_answers import LargeAnswers
@@ -111,8 +111,6 @@ class Api:
 
     async def _serve(self, methods: dict[str, Endpoint], request: Request) -> ASGIApp:
         endpoint = methods.get(request.method) or methods["GET"]  # Starlette lets HEAD in wherever GET is.
-        if request.method not in ("GET", "HEAD"):
-            request.state.own_ticket = request.state.connection.first_ticket or next_ticket()
         given = {**request.query_params, **request.path_params}
         arguments: dict[str, Any] = {"request": request} if "request" in endpoint.hints else {}
         if "caller" not in endpoint.hints:
@@ -172,7 +170,7 @@ async def check_token_again(request: Request) -> None:
 def ticket_of(request: Request, term_name: str) -> Ticket:
     """The ticket that the call has brought, or else one from when we first knew of it."""
     brought, first = request.headers.get(TICKET_HEADER), request.headers.get(FIRST_TICKET_HEADER, "")
-    return read_ticket(brought, first, term_name) if brought else Ticket(request.state.own_ticket)
+    return read_ticket(brought, first, term_name) if brought else Ticket(request.state.connection.ticket)
 
 
 async def _call(function: Callable[..., Any], arguments: dict[str, Any]) -> Response:

@@ -1,0 +1,183 @@
+"""The coordinator's side of its front (front.py): starting that, and answering the calls which it hands on.
+
+The two processes are one coordinator. If the front dies or freezes, the coordinator ends, and its supervisor
+starts both again. Otherwise it would keep the lease while nobody can reach it.
+"""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NoReturn
+
+import psutil
+from starlette.types import ASGIApp, Message
+
+from bondchain.config.keys import TlsFiles
+from bondchain.service.http.connections import name_a_shortage
+from bondchain.service.http.front import be_front
+from bondchain.service.http.link import (
+    PULSE_EVERY_S,
+    Begin,
+    Echo,
+    Gone,
+    Head,
+    Link,
+    Next,
+    Piece,
+    Pulse,
+    Recognised,
+    Taken,
+    ToCoordinator,
+    ToFront,
+)
+from bondchain.system import children
+from bondchain.system.supervisor import crash_on_error
+
+FROZEN_S = 3.0  # A front that is silent for so long has frozen, unless it computes or waits for a core.
+STUCK_S = 60.0  # Even then.
+_DISCONNECT = {"type": "http.disconnect"}
+
+Vitals = Callable[[], tuple[float, bool]]  # Gives the fields of a `Pulse`, after the first.
+
+log = logging.getLogger(__name__)
+log.addFilter(name_a_shortage)
+
+
+class FrontProcess:
+    def __init__(self, tls: TlsFiles | None, allows_plain_http: bool) -> None:
+        """Forks it, so that it need import nothing. Call it on the main thread, before there is any other."""
+        (self._end, its_end), own_pid = socket.socketpair(), os.getpid()
+        if not (pid := os.fork()):
+            self._end.close()
+            crash_on_error(_become_front)(own_pid, its_end, tls, allows_plain_http)
+        its_end.close()
+        self._pid, self._calls, self._silent_s = pid, dict[int, "_Call"](), 0.0
+
+    def listen(self, listening: socket.socket) -> None:
+        """We keep the socket too. The port is then ours for as long as either process lives."""
+        self._listening = listening
+        socket.send_fds(self._end, [b"."], [listening.fileno()])
+
+    async def serve(self, app: ASGIApp, vitals: Vitals) -> NoReturn:
+        """It counts its own rounds rather than reading a clock, so a pause of both is blamed on neither."""
+        self._app = app
+        self._link = Link[ToCoordinator](
+            self._end, ToCoordinator, self._handle, ending=lambda: Pulse(time.monotonic(), *vitals())
+        )
+        while not (self._link.is_closed.is_set() or self._has_frozen()):
+            with suppress(MemoryError):
+                self._link.flush_soon()
+                await asyncio.sleep(PULSE_EVERY_S)
+                self._silent_s += PULSE_EVERY_S
+        fate = "ended" if self._link.is_closed.is_set() else "frozen"
+        log.error("the process that holds the API's connections has %s, so this coordinator ends too", fate)
+        os.kill(self._pid, signal.SIGKILL)
+        os._exit(1)
+
+    def _has_frozen(self) -> bool:
+        if FROZEN_S <= self._silent_s < STUCK_S:
+            with suppress(psutil.Error, OSError, MemoryError):
+                return psutil.Process(self._pid).status() != psutil.STATUS_RUNNING
+        return self._silent_s >= STUCK_S
+
+    def _handle(self, frame: ToCoordinator) -> None:
+        self._silent_s = 0.0
+        if isinstance(frame, Begin):
+            self._calls[frame.call] = call = _Call(frame, self._link.send)
+            call.task = asyncio.create_task(self._answer(call))
+        elif not isinstance(frame, Echo) and (known := self._calls.get(frame.call)):
+            known.hear(frame)
+
+    async def _answer(self, call: "_Call") -> None:
+        number = call.begin.call
+        try:
+            # After the application's first step, which recognises most tokens.
+            asyncio.get_running_loop().call_soon(self._link.send_despite_shortage, Taken(number))
+            await self._app(call.scope(), call.receive, call.send)
+        except Exception:
+            log.exception("Exception in ASGI application")
+        finally:
+            del self._calls[number]
+            if not call.is_over:
+                self._link.send_despite_shortage(Gone(number))
+
+
+def _become_front(
+    parent_pid: int, end: socket.socket, tls: TlsFiles | None, allows_plain_http: bool
+) -> NoReturn:
+    """It keeps the files that it has inherited. By one of them the supervisor sees when it has ended too."""
+    children.die_with_parent(parent_pid)
+    gc.freeze()  # A collection would touch, and so copy, every page that the two share.
+    be_front(end, tls, allows_plain_http)
+
+
+class _Call:
+    """An endpoint finds it as `request.state.connection`."""
+
+    def __init__(self, begin: Begin, tell: Callable[[ToFront], None]) -> None:
+        self.begin, self.ticket, self._tell = begin, begin.ticket, tell
+        self.task: asyncio.Task[None] | None = None  # The event loop alone would not keep it.
+        self.is_over = False  # The answer is whole, or the client has left.
+        self._piece: Piece | None = None  # Of the request's body.
+        self._has_asked = self._has_whole_body = self._is_piece_under_way = False
+        self._news = asyncio.Event()
+
+    def scope(self) -> dict[str, object]:
+        return {
+            "type": "http",
+            "asgi": {"version": "3.0", "spec_version": "2.3"},
+            "method": self.begin.method,
+            "path": self.begin.path,
+            "query_string": self.begin.query,
+            "headers": self.begin.headers,
+            "state": {"connection": self},
+        }
+
+    def recognise(self, user: str) -> None:
+        """It has shown a valid token of this user."""
+        self._tell(Recognised(self.begin.call, user))
+
+    def hear(self, frame: Piece | Next | Gone) -> None:
+        if isinstance(frame, Piece):
+            self._piece = frame
+        elif isinstance(frame, Next):
+            self._is_piece_under_way = False
+        else:
+            self.is_over = True
+        self._wake()
+
+    async def receive(self) -> Message:
+        """A body that has all arrived is still given, even if its client has left since."""
+        if not (self._has_asked or self._has_whole_body or self.is_over):
+            self._tell(Next(self.begin.call))
+            self._has_asked = True
+        await self._until(lambda: self.is_over or self._piece is not None)
+        if (piece := self._piece) is None:
+            return _DISCONNECT
+        self._piece, self._has_asked, self._has_whole_body = None, False, piece.is_last
+        return {"type": "http.request", "body": piece.data, "more_body": not piece.is_last}
+
+    async def send(self, message: Message) -> None:
+        await self._until(lambda: self.is_over or not self._is_piece_under_way)
+        if self.is_over:
+            return
+        if message["type"] == "http.response.start":
+            self._tell(Head(self.begin.call, message["status"], message["headers"]))
+            return
+        self._tell(Piece(self.begin.call, message["body"], is_last := not message.get("more_body")))
+        self._is_piece_under_way, self.is_over = True, is_last
+        self._wake()
+
+    async def _until(self, has_happened: Callable[[], bool]) -> None:
+        while not has_happened():
+            await self._news.wait()
+
+    def _wake(self) -> None:
+        self._news.set()
+        self._news.clear()
