@@ -1,13 +1,13 @@
 """Forty researchers begin to submit at once, beside a large run. Real processes on loopback, with etcd.
 
-    python -m benchmarks.cluster.burst [--machines 48] [--seconds 30] [--jobs-each 3] [--leader-share 0.2]
+    python -m benchmarks.cluster.burst [--machines 48] [--seconds 30] [--jobs-each 3] [--rivals 3]
 
 Each researcher keeps --jobs-each small jobs under way, through our client and TLS. Every result is compared
 with the reference's. Half way through, a machine of the large run is frozen.
 
-The leader and its front have the first two cores. The stores, the followers, their compilers and the
-researchers share the next --head-cores, and the nodes have the rest. With --leader-share, the leader and its
-front are stopped for the rest of each 50 ms, as by a host that takes their time.
+The leader and its front have the first --leader-cores. The stores, the followers, their compilers and the
+researchers share the next --head-cores, and the nodes have the rest. With one core and --rivals, the leader
+is starved, as by a host that takes its time. The rivals leave when the researchers stop submitting.
 """
 
 import argparse
@@ -17,11 +17,12 @@ import multiprocessing
 import os
 import secrets
 import signal
+import subprocess
 import tempfile
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -41,7 +42,6 @@ from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 
 RESEARCHERS, CALLING_PROCESSES = 40, 4
 SMALL = 6, 4, 4  # Qubits, layers and cap.
-PERIOD_S = 0.05
 
 
 class Outcome(NamedTuple):
@@ -82,13 +82,11 @@ def pin(process: psutil.Process, cores: list[int]) -> None:
             os.sched_setaffinity(thread.id, cores)
 
 
-def starve(processes: list[psutil.Process], share: float, stop: threading.Event) -> None:
-    while not stop.wait(share * PERIOD_S):
-        for each in processes:
-            each.suspend()
-        time.sleep((1 - share) * PERIOD_S)
-        for each in processes:
-            each.resume()
+def start_rivals(count: int, core: int, stack: ExitStack) -> None:
+    """Each has a session of its own, since the kernel may share a core among sessions first."""
+    command = ["setpriv", "--pdeathsig=KILL", "taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
+    for _ in range(count):
+        stack.callback(stack.enter_context(subprocess.Popen(command, start_new_session=True)).kill)
 
 
 def probe(url: str, ca: Path, stop: threading.Event) -> list[float]:
@@ -121,7 +119,7 @@ def freeze_a_machine(cluster: Cluster, operator: Client, run: str, at: float) ->
     return float("inf")
 
 
-def play(options: argparse.Namespace, cluster: Cluster, leader_cores: list[int]) -> None:
+def play(options: argparse.Namespace, cluster: Cluster, leader_cores: list[int], stack: ExitStack) -> None:
     folder, ca = cluster.folder, cluster.folder / "keys" / "ca.crt"
     operator = Client.as_operator(cluster.config, 240)
     wait_for(
@@ -153,8 +151,7 @@ def play(options: argparse.Namespace, cluster: Cluster, leader_cores: list[int])
         time.sleep(began - time.time())
         print("leader", leader.pid, *(each.pid for each in serving), flush=True)
         cpu_before_s = [sum(each.cpu_times()[:2]) for each in (leader, *serving)]
-        if options.leader_share < 1:
-            threads.submit(starve, [leader, *serving], options.leader_share, stop)
+        start_rivals(options.rivals, leader_cores[0], stack)
         probes = threads.submit(probe, servers[0], ca, stop)
         loss = threads.submit(freeze_a_machine, cluster, operator, large_run, began + options.seconds / 2)
         try:
@@ -163,6 +160,7 @@ def play(options: argparse.Namespace, cluster: Cluster, leader_cores: list[int])
                 sum(each.cpu_times()[:2]) - was
                 for each, was in zip((leader, *serving), cpu_before_s, strict=True)
             ]
+            stack.close()
             outcomes = sorted(each for call in calls for each in call.result())
             given_up_s = loss.result()
         finally:
@@ -191,20 +189,22 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=30.0)
     parser.add_argument("--jobs-each", type=int, default=3)
     parser.add_argument("--head-cores", type=int, default=2)
-    parser.add_argument("--leader-share", type=float, default=1.0, help="of the time, in which it may run")
+    parser.add_argument("--leader-cores", type=int, default=2)
+    parser.add_argument("--rivals", type=int, default=0, help="busy processes on the leader's first core")
     options, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
-    head_cores, node_cores = cores[2 : 2 + options.head_cores], cores[2 + options.head_cores :]
+    leader_cores, others = cores[: options.leader_cores], cores[options.leader_cores :]
+    head_cores, node_cores = others[: options.head_cores], others[options.head_cores :]
     os.sched_setaffinity(0, head_cores)
 
     def pinned(machine: str) -> list[str]:
         return ["taskset", "-c", ",".join(map(str, head_cores if machine in COORDINATORS else node_cores))]
 
     hosts = loopback_hosts([*COORDINATORS, *(f"m{number}" for number in range(options.machines))])
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, ExitStack() as stack:
         cluster = Cluster(Path(folder), hosts, GRACE_S, launcher=pinned)
         try:
             cluster.start(*hosts)
-            play(options, cluster, cores[:2])
+            play(options, cluster, leader_cores, stack)
         finally:
             cluster.kill(*hosts)
 

@@ -102,6 +102,7 @@ LONGEST_BUSY_TICK_S = 0.25  # Orders must still go out well within the time afte
 LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
 AVERAGED_TICKS = 8
 GATHER_S = 0.05  # Reports pile up for so long. Waking for each would cost more than reading it.
+LISTENING_SHARE = 0.1  # Or for longer, if reading them would take more than this share of the time.
 AWAITED_FOR_S = 5.0  # After a command. A small job takes a dozen ticks from its submission to its result.
 # A call needs the interpreter some twenty times. During a tick, Python's own 5 ms would make that 0.1 s.
 SWITCH_THREADS_AFTER_S = 0.001
@@ -302,9 +303,12 @@ class CoordinatorProcess:
 
     def _listen_until_next_tick(self, soonest_s: float, latest_s: float) -> None:
         """Decide soon after news, but spend most of the time listening, however large the cluster."""
+        gather_s = GATHER_S
         while (left_s := soonest_s - time.monotonic()) > 0:
-            time.sleep(min(left_s, GATHER_S))
+            time.sleep(min(left_s, gather_s))
+            began_s = time.monotonic()
             self._listen(0.0)
+            gather_s = max(GATHER_S, (time.monotonic() - began_s) / LISTENING_SHARE)
         while not self._has_news and time.monotonic() < latest_s:
             self._listen(SHORTEST_TICK_S)
 

@@ -116,6 +116,10 @@ class FrameReader:
 
     def read(self) -> Message:
         """Raises OSError if the stream ends. Bytes that are no message may raise any exception."""
+        return self.decode(self.next_frame())
+
+    def next_frame(self) -> memoryview:
+        """Nothing follows that of a report. Any other must be decoded before the next is read."""
         if self._charge is None:
             data = self.stream.receive(self._most_bytes)
         else:
@@ -123,6 +127,9 @@ class FrameReader:
             self._room_bytes = DECODED_GROWTH * self._most_bytes
             for size_bytes in decoded_sizes(data):
                 self._take(size_bytes)
+        return data
+
+    def decode(self, data: memoryview) -> Message:
         self._room_bytes = self._most_bytes
         message: Message = self._decoder.decode(data)
         return message

@@ -22,6 +22,10 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
 
 from bondchain.config.certificates import Holder
 from bondchain.protocol.cluster.roster import MOST_GUEST_NODES
@@ -61,6 +65,8 @@ TURNED_AWAY_CALLS, TURNED_AWAY_WITHIN_S = 6, 10.0
 
 IsDue = Callable[[Message], bool]  # Is it still worth sending, now that its turn has come?
 Tell = Callable[[HungUp | CallRefused], object]  # Takes the signs that a peer may have died.
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -139,7 +145,7 @@ class Inbox:
             if reader.stream in self._of_guests:
                 of_guests.append(reader)
             else:
-                yield from _without_replaced(self._read_waiting(reader))
+                yield from self._read_waiting(reader)
         random.shuffle(of_guests)
         until_s = time.monotonic() + GUESTS_TURN_S
         while of_guests and time.monotonic() < until_s:
@@ -153,19 +159,31 @@ class Inbox:
             excess_bytes -= size_bytes
 
     def _read_waiting(self, reader: FrameReader) -> list[Message]:
-        """A guest gets only one turn, as its reports may be made to take long."""
-        stream, messages = reader.stream, []
-        is_guest = stream.peer.role == "guest"
+        """A report replaces those before it, which are not even decoded.
+
+        Nodes report their news at once, however busy the leader is. If it decoded them all, a leader that had
+        fallen behind would find more at each look, and never tick again.
+        A guest gets only one turn, as its reports may be made to take long.
+        """
+        stream, frames, messages = reader.stream, list[memoryview](), list[Message]()
+        is_guest, has_ended = stream.peer.role == "guest", False
         try:
             for _ in range(1 if is_guest else MOST_REPORTS_AT_ONCE):
-                messages.append(message := _next_message(reader))
-                if isinstance(message, Report):
-                    self._senders[stream] = message.identity
+                frames.append(_unless_malformed(reader, reader.next_frame))
                 self._unfinished.pop(stream, None)
         except TimeoutError:  # The rest is still on its way.
             if is_guest and stream.unfinished_bytes:
                 self._unfinished[stream] = stream.unfinished_bytes
         except OSError:
+            has_ended = True
+        try:
+            for frame in _without_replaced(frames):
+                messages.append(message := _message_in(reader, frame))
+                if isinstance(message, Report):
+                    self._senders[stream] = message.identity
+        except OSError:
+            has_ended = True
+        if has_ended:
             self._hang_up(stream)
         return messages
 
@@ -178,29 +196,59 @@ class Inbox:
         stream.socket.close()
 
 
-def _without_replaced(messages: list[Message]) -> list[Message]:
-    """A report replaces those before it, so a leader that has fallen behind can catch up at once.
-
-    Not every report has an inventory, so the last one that has is kept too.
-    """
-    if len(messages) < 2:
-        return messages
-    reports = [each for each in messages if isinstance(each, Report)]
-    newest = {(each.identity.name, each.inventory is None): each for each in reports}
-    return [each for each in reports if newest[each.identity.name, each.inventory is None] is each]
+class _Named(Struct):
+    name: str
 
 
-def _next_message(reader: FrameReader) -> Message:
+class _Unread(Struct):
+    pass
+
+
+class _ReportAtAGlance(Struct, tag="Report"):
+    identity: _Named
+    inventory: _Unread | None
+
+
+_glance = msgspec.msgpack.Decoder(_ReportAtAGlance).decode
+
+
+def _without_replaced(frames: list[memoryview]) -> list[memoryview]:
+    """Not every report has an inventory, so the last one that has is kept too. So is any other frame."""
+    if len(frames) < 2:
+        return frames
+    last: dict[object, int] = {}
+    for at, frame in enumerate(frames):
+        try:
+            report = _glance(frame)
+            last[report.identity.name, report.inventory is None] = at
+        except Exception:  # Decoding it in full will tell what is wrong, if anything is.
+            last[at] = at
+    return [frames[at] for at in sorted(last.values())]
+
+
+def _unless_malformed(reader: FrameReader, read: Callable[[], T]) -> T:
     """After bytes that are no message, nothing tells where the next one begins, so the stream must end."""
-    sender = reader.stream.peer
     try:
-        message = reader.read()
-        message = admit(message, sender.machine) if isinstance(message, Report) else message
+        return read()
     except OSError:
         raise
     except Exception as error:
-        log.warning("%s sent a malformed message: %.200r", sender.machine, error)
+        log.warning("%s sent a malformed message: %.200r", reader.stream.peer.machine, error)
         raise ConnectionError from None
+
+
+def _next_message(reader: FrameReader) -> Message:
+    return _message_in(reader, _unless_malformed(reader, reader.next_frame))
+
+
+def _message_in(reader: FrameReader, frame: memoryview) -> Message:
+    sender = reader.stream.peer
+
+    def admitted() -> Message:
+        message = reader.decode(frame)
+        return admit(message, sender.machine) if isinstance(message, Report) else message
+
+    message = _unless_malformed(reader, admitted)
     if not may_say(sender, message):
         log.warning("%s sent %s that is not its to send", sender.machine, type(message).__name__)
         raise ConnectionError
