@@ -1,6 +1,6 @@
 """A coordinator's *front*: a second process, which holds the API's connections, and speaks TLS and HTTP.
 
-It answers `GET /health` itself, from the coordinator's last pulse, and hands every other call on (link.py).
+It answers `GET /health` itself, from the coordinator's pulse.py, and hands every other call on (link.py).
 So no crowd of connections takes the interpreter from the coordinator's decisions, and a coordinator that is
 busy is not taken for dead. journal/sharing/the-front.md has the measurements.
 
@@ -15,7 +15,6 @@ their clients leave. Callers without a known token have a queue of their own.
 """
 
 import asyncio
-import ctypes
 import itertools
 import logging
 import math
@@ -35,7 +34,6 @@ from bondchain.runtime.tickets import next_ticket
 from bondchain.schemas.answers import Health
 from bondchain.service.http.connections import Connection, HttpListener
 from bondchain.service.http.link import (
-    PULSE_EVERY_S,
     Begin,
     Echo,
     Gone,
@@ -43,28 +41,28 @@ from bondchain.service.http.link import (
     Link,
     Next,
     Piece,
-    Pulse,
     Recognised,
     Taken,
     ToFront,
 )
+from bondchain.service.http.pulse import PULSE_EVERY_S, Pulse
 from bondchain.service.http.routing import JSON
 from bondchain.system.shortage import as_json
 
 UNTAKEN_OF_HOLDERS, UNTAKEN_OF_STRANGERS = 32, 8
 FRESH_S = 5 * PULSE_EVERY_S  # A coordinator whose pulse is older counts as alive only while it computes,
-COMPUTING_S = 10.0  # and only for so long.
+UNSERVED_S = 30.0  # and none does that has come to none of our calls for so long.
 ECHO_EVERY_S = 0.5
 # A token that the coordinator has lately recognised protects a new connection at once. It opens nothing.
 REMEMBERED_TOKENS, REMEMBERED_S = 4096, 60.0
 
 
-def be_front(end: socket.socket, tls: TlsFiles | None, allows_plain_http: bool) -> NoReturn:
+def be_front(end: socket.socket, pulse: Pulse, tls: TlsFiles | None, allows_plain_http: bool) -> NoReturn:
     """It waits for the listening socket, which the coordinator sends first."""
     _, descriptors, _, _ = socket.recv_fds(end, 1, 1)
 
     async def serve(listening: socket.socket) -> None:
-        front = Front(end)
+        front = Front(end, pulse)
         settings = uvicorn.Config(
             front.serve,
             interface="asgi3",
@@ -96,17 +94,15 @@ class _Call:
 
 
 class Front:
-    def __init__(self, end: socket.socket) -> None:
+    def __init__(self, end: socket.socket, pulse: Pulse) -> None:
         self._link = Link[ToFront](end, ToFront, self._handle)
-        self._pulse = Pulse(-math.inf, -math.inf, False)
+        self._pulse = pulse
         self._calls, self._numbers = dict[int, _Call](), itertools.count()
         self._of_holders = asyncio.Semaphore(UNTAKEN_OF_HOLDERS)
         self._of_strangers = asyncio.Semaphore(UNTAKEN_OF_STRANGERS)
         self._untaken: dict[int, _Call] = {}  # They outlast their clients.
         self._users: dict[bytes, tuple[str, float]] = {}  # And when, by digest. The oldest comes first.
         self._introductions: dict[Connection, asyncio.Task[None]] = {}
-        ctypes.CDLL(None).clock_getcpuclockid(os.getppid(), ctypes.byref(clock := ctypes.c_int()))
-        self._coordinators_cpu_clock = clock.value
 
     async def keep_echoing(self) -> None:
         """Until the coordinator has ended."""
@@ -131,24 +127,20 @@ class Front:
             introduction.add_done_callback(lambda _: self._introductions.pop(connection))
             self._introductions[connection] = introduction
         if await self._until_coordinator_lives(connection):
-            health = Health(time.monotonic() < self._pulse.leads_until_s, self._pulse.disk_hangs)
+            health = Health(self._pulse.is_leading, self._pulse.disk_hangs)
             await Response(as_json(health), media_type=JSON)(scope, receive, send)
 
     async def _until_coordinator_lives(self, connection: Connection) -> bool:
         """False if the client leaves first."""
-        while (age_s := time.monotonic() - self._pulse.sent_s) >= FRESH_S:
-            cpu_s = self._coordinators_cpu_s()
-            await asyncio.sleep(PULSE_EVERY_S if age_s < math.inf else PULSE_EVERY_S / 20)
-            if connection.is_lost.done():
-                return False
-            if age_s < COMPUTING_S and self._coordinators_cpu_s() > cpu_s:
-                break
-        return True
-
-    def _coordinators_cpu_s(self) -> float:
-        with suppress(OSError):  # It has ended.
-            return time.clock_gettime(self._coordinators_cpu_clock)
-        return 0.0
+        pulse = self._pulse
+        while not connection.is_lost.done():
+            is_served, cpu_s = pulse.has_begun and pulse.unserved_s < UNSERVED_S, pulse.cpu_s()
+            if is_served and pulse.silent_s < FRESH_S:
+                return True
+            await asyncio.sleep(PULSE_EVERY_S if pulse.has_begun else PULSE_EVERY_S / 20)
+            if is_served and pulse.cpu_s() > cpu_s:
+                return True
+        return False
 
     async def _relay(
         self, scope: Scope, credentials: bytes, is_known: bool, receive: Receive, send: Send | None
@@ -214,9 +206,6 @@ class Front:
                 reading.cancel()
 
     def _handle(self, frame: ToFront) -> None:
-        if isinstance(frame, Pulse):
-            self._pulse = frame
-            return
         if untaken := self._untaken.pop(frame.call, None):
             untaken.places.release()
         if (call := untaken or self._calls.get(frame.call)) is None or isinstance(frame, Taken):

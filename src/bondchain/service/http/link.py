@@ -17,7 +17,6 @@ from msgspec import Struct, msgpack
 
 from bondchain.system.shortage import packed
 
-PULSE_EVERY_S = 0.1
 READ_BYTES = 2**17
 SHORTAGE_PAUSE_S = 0.01
 _LENGTH = struct.Struct("<Q")
@@ -79,16 +78,8 @@ class Head(_Frame):
     headers: Headers
 
 
-class Pulse(_Frame):
-    """It ends every write of the coordinator. Its times are by the host's monotonic clock."""
-
-    sent_s: float
-    leads_until_s: float  # Unless the lease is renewed.
-    disk_hangs: bool
-
-
 ToCoordinator = Begin | Piece | Next | Gone | Echo
-ToFront = Taken | Recognised | Head | Piece | Next | Gone | Pulse
+ToFront = Taken | Recognised | Head | Piece | Next | Gone
 Incoming = TypeVar("Incoming")
 
 
@@ -100,15 +91,11 @@ class Link(Generic[Incoming]):
         end: socket.socket,
         kind: Any,
         handle: Callable[[Incoming], None],
-        ending: Callable[[], _Frame] | None = None,
+        before_write: Callable[[], None] = lambda: None,
     ) -> None:
-        """`handle` is given each frame, which is of this `kind`. `ending` makes the last of each write."""
-        self._end, self._decode, self._handle, self._ending = (
-            end,
-            msgpack.Decoder(kind).decode,
-            handle,
-            ending,
-        )
+        """`handle` is given each frame, which is of this `kind`."""
+        self._end, self._handle, self._before_write = end, handle, before_write
+        self._decode = msgpack.Decoder(kind).decode
         self._chunk, self._received, self._unsent = b"", bytearray(), bytearray()
         self._loop, self._is_flush_due, self._is_full = asyncio.get_running_loop(), False, False
         self.is_closed = asyncio.Event()  # The other process has ended.
@@ -120,21 +107,15 @@ class Link(Generic[Incoming]):
         return bool(self._unsent)
 
     def send(self, frame: _Frame) -> None:
-        self.flush_soon()
-        self._append(frame)
+        if not self._is_flush_due:
+            self._loop.call_soon(self._despite_shortage, self._flush)
+            self._is_flush_due = True
+        data = packed(frame)
+        self._unsent += _LENGTH.pack(len(data)) + data
 
     def send_despite_shortage(self, frame: _Frame) -> None:
         """For a frame that may come late, but must come."""
         self._despite_shortage(partial(self.send, frame))
-
-    def flush_soon(self) -> None:
-        if not self._is_flush_due:
-            self._loop.call_soon(self._despite_shortage, self._flush)
-            self._is_flush_due = True
-
-    def _append(self, frame: _Frame) -> None:
-        data = packed(frame)
-        self._unsent += _LENGTH.pack(len(data)) + data
 
     def _despite_shortage(self, step: Callable[[], None]) -> None:
         try:
@@ -147,8 +128,7 @@ class Link(Generic[Incoming]):
             self.is_closed.set()
 
     def _flush(self) -> None:
-        if self._ending:
-            self._append(self._ending())
+        self._before_write()
         self._is_flush_due = False
         self._write()
 

@@ -13,6 +13,7 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
 import psutil
@@ -22,7 +23,6 @@ from bondchain.config.keys import TlsFiles
 from bondchain.service.http.connections import name_a_shortage
 from bondchain.service.http.front import be_front
 from bondchain.service.http.link import (
-    PULSE_EVERY_S,
     Begin,
     Echo,
     Gone,
@@ -30,20 +30,20 @@ from bondchain.service.http.link import (
     Link,
     Next,
     Piece,
-    Pulse,
     Recognised,
     Taken,
     ToCoordinator,
     ToFront,
 )
+from bondchain.service.http.pulse import PULSE_EVERY_S, Pulse
 from bondchain.system import children
-from bondchain.system.supervisor import crash_on_error
+from bondchain.system.supervisor import crash_on_error, start_thread
 
 FROZEN_S = 3.0  # A front that is silent for so long has frozen, unless it computes or waits for a core.
 STUCK_S = 60.0  # Even then.
 _DISCONNECT = {"type": "http.disconnect"}
 
-Vitals = Callable[[], tuple[float, bool]]  # Gives the fields of a `Pulse`, after the first.
+Vitals = Callable[[], tuple[float, bool]]  # Gives the arguments of `Pulse.beat`. It must not block.
 
 log = logging.getLogger(__name__)
 log.addFilter(name_a_shortage)
@@ -53,9 +53,12 @@ class FrontProcess:
     def __init__(self, tls: TlsFiles | None, allows_plain_http: bool) -> None:
         """Forks it, so that it need import nothing. Call it on the main thread, before there is any other."""
         (self._end, its_end), own_pid = socket.socketpair(), os.getpid()
+        self._pulse = Pulse()
         if not (pid := os.fork()):
             self._end.close()
-            crash_on_error(_become_front)(own_pid, its_end, tls, allows_plain_http)
+            crash_on_error(_become_front)(
+                own_pid, partial(be_front, its_end, self._pulse, tls, allows_plain_http)
+            )
         its_end.close()
         self._pid, self._calls, self._silent_s = pid, dict[int, "_Call"](), 0.0
 
@@ -66,13 +69,23 @@ class FrontProcess:
 
     async def serve(self, app: ASGIApp, vitals: Vitals) -> NoReturn:
         """It counts its own rounds rather than reading a clock, so a pause of both is blamed on neither."""
-        self._app = app
-        self._link = Link[ToCoordinator](
-            self._end, ToCoordinator, self._handle, ending=lambda: Pulse(time.monotonic(), *vitals())
-        )
+
+        def beat() -> None:
+            self._pulse.beat(*vitals())
+
+        def keep_beating() -> None:
+            """On a thread of its own, as one round of this event loop can take seconds on a starved host."""
+            while True:
+                with suppress(MemoryError):
+                    beat()
+                time.sleep(PULSE_EVERY_S)
+
+        # With a beat before each write, `/health` is never behind an answer that a client has had.
+        self._app, self._link = app, Link[ToCoordinator](self._end, ToCoordinator, self._handle, beat)
+        start_thread("pulse", keep_beating)
         while not (self._link.is_closed.is_set() or self._has_frozen()):
             with suppress(MemoryError):
-                self._link.flush_soon()
+                self._pulse.note_serving()
                 await asyncio.sleep(PULSE_EVERY_S)
                 self._silent_s += PULSE_EVERY_S
         fate = "ended" if self._link.is_closed.is_set() else "frozen"
@@ -108,13 +121,11 @@ class FrontProcess:
                 self._link.send_despite_shortage(Gone(number))
 
 
-def _become_front(
-    parent_pid: int, end: socket.socket, tls: TlsFiles | None, allows_plain_http: bool
-) -> NoReturn:
+def _become_front(parent_pid: int, serve: Callable[[], NoReturn]) -> NoReturn:
     """It keeps the files that it has inherited. By one of them the supervisor sees when it has ended too."""
     children.die_with_parent(parent_pid)
     gc.freeze()  # A collection would touch, and so copy, every page that the two share.
-    be_front(end, tls, allows_plain_http)
+    serve()
 
 
 class _Call:
