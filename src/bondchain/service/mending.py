@@ -57,7 +57,10 @@ class Mending:
         with self._process.leading() as term:
             if job not in term.ledger.runs:
                 return True  # Its owner has deleted it meanwhile.
-            wanted = min(machines.copy_count, len(machines.apart(machines.storage_machines())))
+            # Telling the machines apart takes quadratic time, and most submissions miss nothing.
+            wanted = min(
+                machines.copy_count, len(machines.apart(machines.storage_machines() if names else ()))
+            )
             listers = ([copy.machine for copy in machines.places(name)] for name in names)
             return not missing_inputs(self._roster, term.ledger, job) and all(
                 len(machines.apart(filter(machines.counts, each))) >= wanted for each in listers if each

@@ -66,6 +66,7 @@ from bondchain.readout.request import Request
 from bondchain.schemas.shards import Shard
 
 RECONSIDER_SIZE_S = 0.25  # Working out how many threads would help is too dear for every tick.
+RECONSIDER_AFTER_TICKS = 4  # Or slow ticks would each do that for every run, and so get slower still.
 RECONSIDER_PER_NODE_S, RECONSIDER_WITHIN_S = 0.01, 1.0  # A run that has many nodes is in less of a hurry.
 
 
@@ -83,7 +84,7 @@ class RunController(Controller):
         self._fallback_workers: set[str] = set()  # Those from which it was chosen.
         self._lost_s = -math.inf  # When the last attempt was given up.
         self._was_suspended = False  # That is how the last attempt ended.
-        self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
+        self._useful_threads, self._sized_s = 1, -math.inf
         self._truncation, self._bra_bytes = run.spec.inputs.truncation, run.spec.inputs.bra_bytes
         self._fill, self._dense_bytes = (
             expected_fill(program.header),
@@ -142,7 +143,8 @@ class RunController(Controller):
     def claim(self, run: Run) -> Claim:
         now_s = self._roster.clock.now_s
         pause_s = RECONSIDER_PER_NODE_S * len(run.plan.participants if run.plan else ())
-        if now_s - self._sized_s >= min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S):
+        pause_s = min(max(RECONSIDER_SIZE_S, pause_s), RECONSIDER_WITHIN_S)
+        if now_s - self._sized_s >= max(pause_s, RECONSIDER_AFTER_TICKS * self._roster.clock.awake_s):
             self.balancer.may_spread = may_have_members(run)
             chain = self.progress.chain()
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
