@@ -63,10 +63,14 @@ class Cluster:
         return sum(int(text.partition("VmHWM:")[2].split()[0]) * 1024 for text in texts)
 
     def coordinator_and_front(self) -> tuple[psutil.Process, psutil.Process]:
-        """Of a one-host cluster. The front is the coordinator's first child."""
+        """Of a one-host cluster. The front is a fork, and so has the same command."""
         (pid,) = [each.pid for each in local.processes(self.folder) if each.role == "coordinator"]
-        first_child = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()[0]
-        return psutil.Process(pid), psutil.Process(int(first_child))
+        coordinator = psutil.Process(pid)
+        for child in sorted(coordinator.children(), key=psutil.Process.create_time):
+            with suppress(psutil.Error):
+                if child.cmdline() == coordinator.cmdline():
+                    return coordinator, child
+        raise AssertionError("the coordinator has no front")
 
     def wait_for_files(self) -> None:
         """A new leader does not know where the runs' files are until the machines have listed them."""

@@ -31,7 +31,7 @@ from bondchain.protocol.messages import (
     TrackedSite,
 )
 from bondchain.protocol.timings import NO_TIMINGS
-from bondchain.runtime.net.encoding import FrameWriter
+from bondchain.runtime.net.encoding import FrameReader, FrameWriter
 from bondchain.runtime.net.peers import (
     LARGEST_REPORT_BYTES,
     MOST_REPORTS_AT_ONCE,
@@ -360,6 +360,20 @@ def test_an_inbox_that_has_fallen_behind_skips_to_the_newest_report_and_inventor
         while 20 not in heard:
             heard += [each.serial for each in inbox.receive(1.0)]
     assert 5 in heard and len(heard) < 20 and heard == sorted(heard)
+
+
+def test_a_report_that_a_newer_one_replaces_is_not_even_decoded(monkeypatch):
+    """Or a leader that has fallen behind would only fall further."""
+    decoded, decode = [], FrameReader.decode
+    monkeypatch.setattr(FrameReader, "decode", lambda *both: decoded.append(each := decode(*both)) or each)
+    inbox, writer, heard = Inbox(), FrameWriter(), []
+    stream = call(SENDER, listen(inbox.adopt, COORDINATOR), SERVICE, 60)
+    with stream.socket:
+        for serial in range(1, 21):
+            stream.write(writer.pieces(replace(report("a-0", "a"), serial=serial))[0])
+        while 20 not in heard:
+            heard += [each.serial for each in inbox.receive(1.0)]
+    assert [each.serial for each in decoded if isinstance(each, Report)] == heard and len(heard) < 20
 
 
 def test_reports_beyond_one_turn_are_read_in_the_next_though_nothing_more_is_sent():
