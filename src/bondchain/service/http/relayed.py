@@ -21,7 +21,7 @@ from starlette.types import ASGIApp, Message
 
 from bondchain.config.keys import TlsFiles
 from bondchain.service.http.connections import name_a_shortage
-from bondchain.service.http.front import be_front
+from bondchain.service.http.front import ECHO_EVERY_S, be_front
 from bondchain.service.http.link import (
     Begin,
     Echo,
@@ -39,8 +39,8 @@ from bondchain.service.http.pulse import PULSE_EVERY_S, Pulse
 from bondchain.system import children
 from bondchain.system.supervisor import crash_on_error, start_thread
 
-FROZEN_S = 3.0  # A front that is silent for so long has frozen, unless it computes or waits for a core.
-STUCK_S = 60.0  # Even then.
+FROZEN_S = 2.0  # A silent front has frozen once it has neither run nor waited for a core for so long.
+STUCK_S = 60.0  # One that is silent for so long is given up whatever it does.
 _DISCONNECT = {"type": "http.disconnect"}
 
 Vitals = Callable[[], tuple[float, bool]]  # Gives the arguments of `Pulse.beat`. It must not block.
@@ -60,7 +60,8 @@ class FrontProcess:
                 own_pid, partial(be_front, its_end, self._pulse, tls, allows_plain_http)
             )
         its_end.close()
-        self._pid, self._calls, self._silent_s = pid, dict[int, "_Call"](), 0.0
+        self._pid, self._calls = pid, dict[int, "_Call"]()
+        self._silent_s = self._still_s = 0.0
 
     def listen(self, listening: socket.socket) -> None:
         """We keep the socket too. The port is then ours for as long as either process lives."""
@@ -94,10 +95,13 @@ class FrontProcess:
         os._exit(1)
 
     def _has_frozen(self) -> bool:
-        if FROZEN_S <= self._silent_s < STUCK_S:
+        """Call it once a round. One look proves nothing, as a starved front may have spoken just now."""
+        if self._silent_s < 2 * ECHO_EVERY_S:
+            self._still_s = 0.0
+        else:
             with suppress(psutil.Error, OSError, MemoryError):
-                return psutil.Process(self._pid).status() != psutil.STATUS_RUNNING
-        return self._silent_s >= STUCK_S
+                self._still_s += PULSE_EVERY_S * (psutil.Process(self._pid).status() != psutil.STATUS_RUNNING)
+        return self._still_s >= FROZEN_S or self._silent_s >= STUCK_S
 
     def _handle(self, frame: ToCoordinator) -> None:
         self._silent_s = 0.0
