@@ -46,4 +46,4 @@ Followers compile, and the status of a watched job comes from a snapshot. The mo
 It now remembers them by their packed entries. With 1,500 kept runs, once each on two busy cores, a repeated list took 0.025 s in place of 0.44.
 With a quarter of a core and two callers who keep listing, a newcomer's handshake and status took 0.23 s in place of 0.47, at the median. Neither version left one unanswered, so that trial does not repeat the failure, and the bug stays open.
 
-**What is left to try.** Handshakes and HTTP could move to a process of their own.
+**Handshakes and HTTP now have [a process of their own](../../sharing/the-front.md),** and a backlog of reports no longer stops the ticks. A status that nobody has been watching still waits for a tick, so the bug stays open.
