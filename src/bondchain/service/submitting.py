@@ -141,7 +141,7 @@ class Identities:
 
 def _seal(sent: Sent, spec: Spec) -> bytes:
     """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
-    essence = packed(replace(spec, compile_s=0.0, upload_seal=b""))
+    essence = packed(replace(spec, compile_s=0.0, upload_seal=b"", repeat_of=msgspec.UNSET))
     return sent[1] + blake3(essence).digest(16)
 
 
@@ -310,7 +310,8 @@ class Submissions:
         with self._process.leading() as term:
             name = term.ledger.find(caller.user, submission.key)
             stored = term.ledger.job(name).spec if name else None
-        spec = Preparation(*services, caller, upload, folder, submission, identity, limits, stored).spec()
+            of_key = stored, term.ledger.first_cap(caller.user, submission.key)
+        spec = Preparation(*services, caller, upload, folder, submission, identity, limits, *of_key).spec()
         return as_job_with_its_key(self._process, spec, submission, upload.folder, upload.digest())
 
     def _check_quota(self, user: str, key: str) -> None:
