@@ -98,7 +98,7 @@ class FakeTurns:
 def test_a_repeated_question_gets_the_answer_that_is_under_way_unless_that_keeps_others_waiting(
     is_in_the_way, monkeypatch
 ):
-    monkeypatch.setattr(judging, "Turns", FakeTurns)
+    monkeypatch.setattr(judging, "OwnersTurns", FakeTurns)
     told, job = SimpleQueue(), SimpleNamespace(id="r1")
     judges = judging.Judges(Path(), lambda *answer: told.put(answer))
     first, second = (ConsultPolicy(job, {}, None, run="r1") for _ in range(2))

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from bondchain.runtime.turns import CalledOff, Sponsor, Turns
+from bondchain.runtime.turns import CalledOff, OwnersTurns, Sponsor
 from bondchain.runtime.workshop import in_child
 
 
@@ -14,7 +14,7 @@ def of(owner: str) -> Sponsor:
 
 
 def test_an_owner_with_a_long_queue_keeps_another_waiting_for_one_turn_only():
-    turns, order, has_begun, may_end = Turns(1, 1), [], threading.Event(), threading.Event()
+    turns, order, has_begun, may_end = OwnersTurns(1, 1), [], threading.Event(), threading.Event()
     turns.submit(of("ada"), lambda: (has_begun.set(), may_end.wait()))
     has_begun.wait()
     owners = ["ada", "ada", "ada", "bob", "bob", "cy"]
@@ -25,7 +25,7 @@ def test_an_owner_with_a_long_queue_keeps_another_waiting_for_one_turn_only():
 
 
 def test_work_that_never_ends_takes_no_place_from_another_owner():
-    turns, may_end = Turns(2, 3), threading.Event()
+    turns, may_end = OwnersTurns(2, 3), threading.Event()
     endless = [turns.submit(of("ada"), may_end.wait) for _ in range(8)]
     try:
         assert turns.submit(of("bob"), lambda: "done").result(60) == "done"
@@ -35,7 +35,7 @@ def test_work_that_never_ends_takes_no_place_from_another_owner():
 
 
 def test_work_that_is_no_longer_wanted_is_stopped_or_never_begun():
-    turns, has_begun, has_ended = Turns(1, 1), threading.Event(), threading.Event()
+    turns, has_begun, has_ended = OwnersTurns(1, 1), threading.Event(), threading.Event()
     sponsor = Sponsor("ada", lambda: not has_ended.is_set())
     begun = turns.submit(sponsor, lambda: (has_begun.set(), in_child(time.sleep, 3600)))
     waiting = turns.submit(sponsor, pytest.fail)

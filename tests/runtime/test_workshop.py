@@ -8,28 +8,28 @@ import psutil
 import pytest
 
 from bondchain.runtime import workshop
-from bondchain.runtime.workshop import Worker
+from bondchain.runtime.workshop import WorkshopChild
 
 
 @pytest.mark.parametrize("size_bytes", [1, 2**24])  # The larger does not even fit into the socket.
 def test_a_child_that_is_frozen_is_killed(size_bytes):
-    pid = (worker := Worker(len)).call(os.getpid)
+    pid = (worker := WorkshopChild(len)).call(os.getpid)
     os.kill(pid, signal.SIGSTOP)
     with pytest.raises(OSError, match="stood still"):
         worker.call(len, bytes(size_bytes))
     assert not psutil.pid_exists(pid)
 
 
-def test_so_is_one_that_waits_for_ever(monkeypatch):
-    pid = (worker := Worker(len)).call(os.getpid)
+def test_a_child_that_waits_for_ever_is_killed(monkeypatch):
+    pid = (worker := WorkshopChild(len)).call(os.getpid)
     monkeypatch.setattr(workshop, "MOTIONLESS_S", 0.5)
     with pytest.raises(OSError, match="stood still"):
         worker.call(time.sleep, 3600)
     assert not psutil.pid_exists(pid)
 
 
-def test_one_that_computes_is_left_to_it(monkeypatch):
-    (worker := Worker(len)).call(os.getpid)
+def test_a_child_that_computes_is_left_to_it(monkeypatch):
+    (worker := WorkshopChild(len)).call(os.getpid)
     monkeypatch.setattr(workshop, "MOTIONLESS_S", 1.0)
     spin = "import time\nend_s = time.monotonic() + 2\nwhile time.monotonic() < end_s: pass"
     assert worker.call(exec, spin, {}) is None

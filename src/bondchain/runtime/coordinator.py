@@ -82,7 +82,7 @@ from bondchain.runtime.store.restored import last_job_to_note, last_job_to_skip
 from bondchain.runtime.store.store import CommitTooLarge, StoreError, StoreFull
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.tickets import next_ticket
-from bondchain.runtime.turns import CalledOff, Sponsor, Turns
+from bondchain.runtime.turns import CalledOff, OwnersTurns, Sponsor
 from bondchain.runtime.waking_time import WakingTime
 from bondchain.runtime.workshop import Workshop
 from bondchain.schemas.refusals import NotLeader
@@ -163,7 +163,7 @@ class CoordinatorProcess:
         self.scratch_folder = "incoming_" + re.sub(r"\W", "_", me.name)  # Emptied at each start.
         self.workshop = Workshop(partial(self._sponsor_of, outlasts_end=True))
         self._judges = Judges(self.disk_root.absolute(), crash_on_error(self._finish_task))
-        self._compilations = Turns(2, 4)  # Of the points of sweeps.
+        self._compilations = OwnersTurns(2, 4)  # Of the points of sweeps.
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.

@@ -24,8 +24,8 @@ from bondchain.results.compact import compacted
 from bondchain.results.policies import Decision
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.tasks import consult_policy
-from bondchain.runtime.turns import Sponsor, Turns
-from bondchain.runtime.workshop import IN_PROCESS_BYTES, MEDIUM_BYTES, Worker
+from bondchain.runtime.turns import OwnersTurns, Sponsor
+from bondchain.runtime.workshop import IN_PROCESS_BYTES, MEDIUM_BYTES, WorkshopChild
 
 IDLE_WORKERS = 2  # Each holds 60 MB, and spares a job half a second of imports.
 REMEMBERED_JOBS = 16  # By a child. Their files have IN_PROCESS_BYTES at most.
@@ -37,7 +37,7 @@ Tell = Callable[[ConsultPolicy, Consultation | Exception], None]
 @dataclass
 class _Case:
     task: ConsultPolicy  # The newest, which gets the answer.
-    turns: Turns
+    turns: OwnersTurns
     began_s: float | None = None
 
     @property
@@ -50,16 +50,16 @@ class Judges:
     def __init__(self, disk_root: Path, tell: Tell) -> None:
         """`tell` may be called on any thread. It is not called for a task that a newer one has replaced."""
         self._disk_root, self._tell = disk_root, tell
-        self._usual, self._large = Turns(2, 8), Turns(1, 2)
+        self._usual, self._large = OwnersTurns(2, 8), OwnersTurns(1, 2)
         self._lock, self._cases = threading.Lock(), dict[str, _Case]()  # By job.
-        self._idle: list[Worker] = []
+        self._idle: list[WorkshopChild] = []
         self._serials = itertools.count(1)
 
     def prepare(self) -> None:
         """See that a child waits, or is busy."""
         if not (self._idle or self._cases):
             with suppress(OSError, MemoryError):  # Whoever needs one meets that again.
-                self._put_back(Worker(_decide))
+                self._put_back(WorkshopChild(_decide))
 
     def consult(self, task: ConsultPolicy, sponsor: Sponsor) -> None:
         """It does not block. A job has one judging at a time.
@@ -104,12 +104,12 @@ class Judges:
         error = outcome.exception()
         self._tell(case.task, error if isinstance(error, Exception) else outcome.result())
 
-    def _take(self) -> Worker:
+    def _take(self) -> WorkshopChild:
         with suppress(IndexError):
             return self._idle.pop()
-        return Worker(_decide)
+        return WorkshopChild(_decide)
 
-    def _put_back(self, worker: Worker) -> None:
+    def _put_back(self, worker: WorkshopChild) -> None:
         with self._lock:
             if len(self._idle) < IDLE_WORKERS:
                 self._idle.append(worker)

@@ -31,20 +31,20 @@ class Sponsor(NamedTuple):
     is_wanted: Callable[[], bool]  # Whether the job still needs the work. It must not block.
 
 
-class _Work(NamedTuple):
+class _Errand(NamedTuple):
     sponsor: Sponsor
     do: Callable[[], Any]
     watch: Watch
     if_stopped: Exception
 
 
-class Turns:
+class OwnersTurns:
     def __init__(self, shared_count: int, most_count: int) -> None:
         """Up to `shared_count` pieces are done at once. Places beyond are for owners with none under way."""
         self._shared_count, self._most_count = shared_count, most_count
         self._lock, self._threads = threading.Lock(), Threads(most_count, "turns")
-        self._waiting: dict[Future[Any], _Work] = {}  # In order of arrival.
-        self._under_way: dict[Future[Any], _Work] = {}
+        self._waiting: dict[Future[Any], _Errand] = {}  # In order of arrival.
+        self._under_way: dict[Future[Any], _Errand] = {}
         self._turn_numbers, self._last_turn = itertools.count(1), Counter[str]()  # By owner.
 
     @property
@@ -61,7 +61,7 @@ class Turns:
         """Once the work is not wanted, `watch` is stopped, and the outcome is `if_stopped` or CalledOff."""
         outcome: Future[T] = Future()
         with self._lock:
-            self._waiting[outcome] = _Work(sponsor, do, watch or Watch(), if_stopped or CalledOff())
+            self._waiting[outcome] = _Errand(sponsor, do, watch or Watch(), if_stopped or CalledOff())
         self._threads.submit(self._work)
         return outcome
 
@@ -85,7 +85,7 @@ class Turns:
                 with self._lock:
                     del self._under_way[outcome]
 
-    def _next_turn(self) -> tuple[Future[Any], _Work] | None:
+    def _next_turn(self) -> tuple[Future[Any], _Errand] | None:
         """It goes to the owner with least under way, and among those to whoever has had none for longest."""
         with self._lock:
             counts = Counter(work.sponsor.owner for work in self._under_way.values())
@@ -104,7 +104,7 @@ class Turns:
             return chosen, work
 
 
-def _done(work: _Work) -> Any:
+def _done(work: _Errand) -> Any:
     if not work.sponsor.is_wanted():
         raise Stopped
     current_watch.set(work.watch)

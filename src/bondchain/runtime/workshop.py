@@ -29,7 +29,7 @@ from bondchain.mps.watch import Stopped
 from bondchain.protocol.files import run_of, size_of
 from bondchain.protocol.names import job_of
 from bondchain.runtime.trash import NO_ROOM
-from bondchain.runtime.turns import Sponsor, Turns, current_watch
+from bondchain.runtime.turns import OwnersTurns, Sponsor, current_watch
 from bondchain.schemas.refusals import NotFound, Refused
 from bondchain.system import children
 from bondchain.system.memory import total_bytes
@@ -44,20 +44,20 @@ LENGTH_BYTES = 8  # Of the number before a child's answer.
 
 T = TypeVar("T")
 Queue = Callable[[Callable[[], Any]], Future[Any]]
-_spares: list["Worker"] = []  # At most one.
+_spares: list["WorkshopChild"] = []  # At most one.
 
 
 class Workshop:
     def __init__(self, sponsor_of: Callable[[str], Sponsor]) -> None:
         """`sponsor_of` is given a job's id."""
-        self._sponsor_of, self._medium, self._large = sponsor_of, Turns(1, 4), Turns(1, 1)
+        self._sponsor_of, self._medium, self._large = sponsor_of, OwnersTurns(1, 4), OwnersTurns(1, 1)
         self._starter = ThreadPoolExecutor(1, "workshop")
         self._preparation: Future[None] | None = None
 
     def prepare(self, function: Callable[..., object]) -> None:
         """See that a child waits which has imported this function. It does not block."""
         if not _spares and (self._preparation is None or self._preparation.done()):
-            self._preparation = self._starter.submit(lambda: _spares.append(Worker(function)))
+            self._preparation = self._starter.submit(lambda: _spares.append(WorkshopChild(function)))
 
     def queue_for(self, files: Sequence[str], is_laborious: bool = False) -> Queue | None:
         """Where work on these files of one job waits for its turn, to call `in_child`.
@@ -76,17 +76,17 @@ class Workshop:
 
 
 def in_child(function: Callable[..., T], *arguments: object) -> T:
-    """As `Worker.call`, in a process that does nothing else."""
+    """As `WorkshopChild.call`, in a process that does nothing else."""
     try:
         worker = _spares.pop()
     except IndexError:
-        worker = Worker(function)
+        worker = WorkshopChild(function)
     outcome = worker.call(function, *arguments)
     worker.end()
     return outcome
 
 
-class Worker:
+class WorkshopChild:
     """A child that calls functions for us, one at a time."""
 
     def __init__(self, function: Callable[..., object]) -> None:

@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from bondchain.service.http import front
-from bondchain.service.http.link import Begin, Link, Piece, Taken, ToCoordinator
+from bondchain.service.http.link import BeginCall, BodyPiece, CallTaken, FrontLink, ToCoordinator
 from bondchain.service.http.pulse import Pulse
 from tests.etcd_cluster import eventually
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
@@ -103,16 +103,16 @@ def test_calls_that_wait_in_the_front_are_forgotten_with_their_clients_and_token
 
     async def play(ours: socket.socket, theirs: socket.socket) -> list[str]:
         frames, serving = asyncio.Queue(), front.Front(theirs, Pulse())
-        link = Link(ours, ToCoordinator, frames.put_nowait)
+        link = FrontLink(ours, ToCoordinator, frames.put_nowait)
         serving._remember(front.sha256(b"known").digest(), "ada")
         strangers = [call(serving, "/taken") for _ in range(front.UNTAKEN_OF_STRANGERS)]
         leaver, stayer = call(serving, "/left"), call(serving, "/stayed")
         holder = call(serving, "/holder", b"known")
-        begun: list[Begin] = [await frames.get() for _ in range(len(strangers) + 1)]
+        begun: list[BeginCall] = [await frames.get() for _ in range(len(strangers) + 1)]
         holder.recognise.assert_called_once_with("ada")
         leaver.is_lost.set_result(None)
         await leaver.task
-        link.send(Taken(begun[0].call))
+        link.send(CallTaken(begun[0].call))
         begun.append(await frames.get())
         assert not stayer.task.done()
         return [each.path for each in begun[len(strangers) :]]
@@ -122,18 +122,20 @@ def test_calls_that_wait_in_the_front_are_forgotten_with_their_clients_and_token
 
 
 def test_a_link_loses_no_frame_to_a_full_socket_or_a_lack_of_memory():
-    sent = [Piece(number, bytes([number]) * size, False) for number, size in enumerate([0, 2**22, 5, 2**17])]
+    sent = [
+        BodyPiece(number, bytes([number]) * size, False) for number, size in enumerate([0, 2**22, 5, 2**17])
+    ]
 
-    async def play(ours: socket.socket, theirs: socket.socket) -> list[Piece]:
+    async def play(ours: socket.socket, theirs: socket.socket) -> list[BodyPiece]:
         arrived, refused = asyncio.Queue(), set()
 
-        def handle(frame: Piece) -> None:
+        def handle(frame: BodyPiece) -> None:
             if frame.call not in refused:
                 refused.add(frame.call)
                 raise MemoryError
             arrived.put_nowait(frame)
 
-        sender, _ = Link(ours, Piece, pytest.fail), Link(theirs, Piece, handle)
+        sender, _ = FrontLink(ours, BodyPiece, pytest.fail), FrontLink(theirs, BodyPiece, handle)
         for each in sent:
             sender.send(each)
         return [await asyncio.wait_for(arrived.get(), 60) for _ in sent]

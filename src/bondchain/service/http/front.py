@@ -34,15 +34,15 @@ from bondchain.runtime.tickets import next_ticket
 from bondchain.schemas.answers import Health
 from bondchain.service.http.connections import Connection, HttpListener
 from bondchain.service.http.link import (
-    Begin,
-    Echo,
-    Gone,
-    Head,
-    Link,
+    AnswerHead,
+    BeginCall,
+    BodyPiece,
+    CallGone,
+    CallTaken,
+    FrontEcho,
+    FrontLink,
     Next,
-    Piece,
     Recognised,
-    Taken,
     ToFront,
 )
 from bondchain.service.http.pulse import PULSE_EVERY_S, Pulse
@@ -86,21 +86,21 @@ def be_front(end: socket.socket, pulse: Pulse, tls: TlsFiles | None, allows_plai
     os._exit(0)
 
 
-class _Call:
+class _FrontCall:
     def __init__(self, connection: Connection, credentials: bytes, places: asyncio.Semaphore) -> None:
         self.connection, self.credentials = connection, credentials
         self.places = places  # It has one of these until it is taken.
-        self.frames = asyncio.Queue[Head | Piece | Next | Gone]()
+        self.frames = asyncio.Queue[AnswerHead | BodyPiece | Next | CallGone]()
 
 
 class Front:
     def __init__(self, end: socket.socket, pulse: Pulse) -> None:
-        self._link = Link[ToFront](end, ToFront, self._handle)
+        self._link = FrontLink[ToFront](end, ToFront, self._handle)
         self._pulse = pulse
-        self._calls, self._numbers = dict[int, _Call](), itertools.count()
+        self._calls, self._numbers = dict[int, _FrontCall](), itertools.count()
         self._of_holders = asyncio.Semaphore(UNTAKEN_OF_HOLDERS)
         self._of_strangers = asyncio.Semaphore(UNTAKEN_OF_STRANGERS)
-        self._untaken: dict[int, _Call] = {}  # They outlast their clients.
+        self._untaken: dict[int, _FrontCall] = {}  # They outlast their clients.
         self._users: dict[bytes, tuple[str, float]] = {}  # And when, by digest. The oldest comes first.
         self._introductions: dict[Connection, asyncio.Task[None]] = {}
 
@@ -109,7 +109,7 @@ class Front:
         while not self._link.is_closed.is_set():
             with suppress(MemoryError):
                 if not self._link.is_backed_up:
-                    self._link.send(Echo())
+                    self._link.send(FrontEcho())
             await asyncio.sleep(ECHO_EVERY_S)
 
     async def serve(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -148,8 +148,12 @@ class Front:
         """Without `send`, the call is made only so that the coordinator sees its token."""
         connection: Connection = scope["state"]["connection"]
         number, ticket = next(self._numbers), connection.first_ticket or next_ticket()
-        call = _Call(connection, credentials, places := self._of_holders if is_known else self._of_strangers)
-        begin = Begin(number, ticket, scope["method"], scope["path"], scope["query_string"], scope["headers"])
+        call = _FrontCall(
+            connection, credentials, places := self._of_holders if is_known else self._of_strangers
+        )
+        begin = BeginCall(
+            number, ticket, scope["method"], scope["path"], scope["query_string"], scope["headers"]
+        )
         if not await _acquire_unless_lost(places, connection):
             return
         try:
@@ -164,7 +168,7 @@ class Front:
         self._calls[number], is_whole = call, False
 
         def leave(_: object) -> None:
-            call.frames.put_nowait(Gone(number))
+            call.frames.put_nowait(CallGone(number))
 
         try:
             connection.is_lost.add_done_callback(leave)
@@ -174,17 +178,17 @@ class Front:
             del self._calls[number]
             if not is_whole:
                 connection.break_off()
-                self._link.send_despite_shortage(Gone(number))
+                self._link.send_despite_shortage(CallGone(number))
 
-    async def _pass_answer_on(self, number: int, call: _Call, receive: Receive, send: Send) -> bool:
+    async def _pass_answer_on(self, number: int, call: _FrontCall, receive: Receive, send: Send) -> bool:
         """Say whether all of it has been."""
 
         async def pass_body_on() -> None:
             with suppress(MemoryError):
                 if (message := await receive())["type"] == "http.request":
-                    self._link.send(Piece(number, message["body"], not message["more_body"]))
+                    self._link.send(BodyPiece(number, message["body"], not message["more_body"]))
                     return
-            call.frames.put_nowait(Gone(number))
+            call.frames.put_nowait(CallGone(number))
 
         reading: asyncio.Task[None] | None = None
         try:
@@ -192,14 +196,14 @@ class Front:
                 match await call.frames.get():
                     case Next():
                         reading = asyncio.create_task(pass_body_on())
-                    case Head(_, status, headers):
+                    case AnswerHead(_, status, headers):
                         await send({"type": "http.response.start", "status": status, "headers": headers})
-                    case Piece(_, data, is_last):
+                    case BodyPiece(_, data, is_last):
                         await send({"type": "http.response.body", "body": data, "more_body": not is_last})
                         if is_last:
                             return True
                         self._link.send(Next(number))
-                    case Gone():
+                    case CallGone():
                         return False
         finally:
             if reading:
@@ -208,13 +212,13 @@ class Front:
     def _handle(self, frame: ToFront) -> None:
         if untaken := self._untaken.pop(frame.call, None):
             untaken.places.release()
-        if (call := untaken or self._calls.get(frame.call)) is None or isinstance(frame, Taken):
+        if (call := untaken or self._calls.get(frame.call)) is None or isinstance(frame, CallTaken):
             return
         if isinstance(frame, Recognised):
             call.connection.recognise(frame.user)
             self._remember(call.credentials, frame.user)
             return
-        if isinstance(frame, Head) and frame.status == 401:
+        if isinstance(frame, AnswerHead) and frame.status == 401:
             self._users.pop(call.credentials, None)
         call.frames.put_nowait(frame)
 

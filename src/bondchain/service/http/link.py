@@ -24,11 +24,11 @@ _LENGTH = struct.Struct("<Q")
 Headers = list[tuple[bytes, bytes]]
 
 
-class _Frame(Struct, tag=True, array_like=True, gc=False):
+class _LinkFrame(Struct, tag=True, array_like=True, gc=False):
     pass
 
 
-class Begin(_Frame):
+class BeginCall(_LinkFrame):
     call: int
     ticket: int  # From when the front first knew of the call: see runtime/tickets.py.
     method: str
@@ -37,7 +37,7 @@ class Begin(_Frame):
     headers: Headers
 
 
-class Piece(_Frame):
+class BodyPiece(_LinkFrame):
     """Of a request's body or of an answer's. One that is not the last is followed by none until `Next`."""
 
     call: int
@@ -45,45 +45,45 @@ class Piece(_Frame):
     is_last: bool
 
 
-class Next(_Frame):
+class Next(_LinkFrame):
     """Send the next piece. The coordinator asks even for the first, so no stranger's body is read."""
 
     call: int
 
 
-class Gone(_Frame):
+class CallGone(_LinkFrame):
     """From the front: the client has left. From the coordinator: the answer breaks off here."""
 
     call: int
 
 
-class Echo(_Frame):
+class FrontEcho(_LinkFrame):
     """The front is alive."""
 
 
-class Taken(_Frame):
+class CallTaken(_LinkFrame):
     """The coordinator has begun this call. Any other frame about the call says that too."""
 
     call: int
 
 
-class Recognised(_Frame):
+class Recognised(_LinkFrame):
     call: int
     user: str
 
 
-class Head(_Frame):
+class AnswerHead(_LinkFrame):
     call: int
     status: int
     headers: Headers
 
 
-ToCoordinator = Begin | Piece | Next | Gone | Echo
-ToFront = Taken | Recognised | Head | Piece | Next | Gone
+ToCoordinator = BeginCall | BodyPiece | Next | CallGone | FrontEcho
+ToFront = CallTaken | Recognised | AnswerHead | BodyPiece | Next | CallGone
 Incoming = TypeVar("Incoming")
 
 
-class Link(Generic[Incoming]):
+class FrontLink(Generic[Incoming]):
     """Make it and use it inside the event loop. A lack of memory only delays it."""
 
     def __init__(
@@ -106,14 +106,14 @@ class Link(Generic[Incoming]):
     def is_backed_up(self) -> bool:
         return bool(self._unsent)
 
-    def send(self, frame: _Frame) -> None:
+    def send(self, frame: _LinkFrame) -> None:
         if not self._is_flush_due:
             self._loop.call_soon(self._despite_shortage, self._flush)
             self._is_flush_due = True
         data = packed(frame)
         self._unsent += _LENGTH.pack(len(data)) + data
 
-    def send_despite_shortage(self, frame: _Frame) -> None:
+    def send_despite_shortage(self, frame: _LinkFrame) -> None:
         """For a frame that may come late, but must come."""
         self._despite_shortage(partial(self.send, frame))
 

@@ -9,7 +9,7 @@ from contextlib import suppress
 PULSE_EVERY_S = 0.1
 
 
-class _Shared(ctypes.Structure):
+class _SharedPulse(ctypes.Structure):
     """The times are by the monotonic clock, and are 0 at first. Each field is written at one stroke."""
 
     _fields_ = (
@@ -24,7 +24,7 @@ class Pulse:
     """The coordinator makes it before it forks its front."""
 
     def __init__(self) -> None:
-        self._shared = _Shared.from_buffer(mmap.mmap(-1, ctypes.sizeof(_Shared)))
+        self._shared = _SharedPulse.from_buffer(mmap.mmap(-1, ctypes.sizeof(_SharedPulse)))
         self._cpu_clock = ctypes.c_int()
         ctypes.CDLL(None).clock_getcpuclockid(os.getpid(), ctypes.byref(self._cpu_clock))
 

@@ -23,15 +23,15 @@ from bondchain.config.keys import TlsFiles
 from bondchain.service.http.connections import name_a_shortage
 from bondchain.service.http.front import ECHO_EVERY_S, be_front
 from bondchain.service.http.link import (
-    Begin,
-    Echo,
-    Gone,
-    Head,
-    Link,
+    AnswerHead,
+    BeginCall,
+    BodyPiece,
+    CallGone,
+    CallTaken,
+    FrontEcho,
+    FrontLink,
     Next,
-    Piece,
     Recognised,
-    Taken,
     ToCoordinator,
     ToFront,
 )
@@ -60,7 +60,7 @@ class FrontProcess:
                 own_pid, partial(be_front, its_end, self._pulse, tls, allows_plain_http)
             )
         its_end.close()
-        self._pid, self._calls = pid, dict[int, "_Call"]()
+        self._pid, self._calls = pid, dict[int, "_RelayedCall"]()
         self._silent_s = self._still_s = 0.0
 
     def listen(self, listening: socket.socket) -> None:
@@ -82,7 +82,7 @@ class FrontProcess:
                 time.sleep(PULSE_EVERY_S)
 
         # With a beat before each write, `/health` is never behind an answer that a client has had.
-        self._app, self._link = app, Link[ToCoordinator](self._end, ToCoordinator, self._handle, beat)
+        self._app, self._link = app, FrontLink[ToCoordinator](self._end, ToCoordinator, self._handle, beat)
         start_thread("pulse", keep_beating)
         while not (self._link.is_closed.is_set() or self._has_frozen()):
             with suppress(MemoryError):
@@ -105,24 +105,24 @@ class FrontProcess:
 
     def _handle(self, frame: ToCoordinator) -> None:
         self._silent_s = 0.0
-        if isinstance(frame, Begin):
-            self._calls[frame.call] = call = _Call(frame, self._link.send)
+        if isinstance(frame, BeginCall):
+            self._calls[frame.call] = call = _RelayedCall(frame, self._link.send)
             call.task = asyncio.create_task(self._answer(call))
-        elif not isinstance(frame, Echo) and (known := self._calls.get(frame.call)):
+        elif not isinstance(frame, FrontEcho) and (known := self._calls.get(frame.call)):
             known.hear(frame)
 
-    async def _answer(self, call: "_Call") -> None:
+    async def _answer(self, call: "_RelayedCall") -> None:
         number = call.begin.call
         try:
             # After the application's first step, which recognises most tokens.
-            asyncio.get_running_loop().call_soon(self._link.send_despite_shortage, Taken(number))
+            asyncio.get_running_loop().call_soon(self._link.send_despite_shortage, CallTaken(number))
             await self._app(call.scope(), call.receive, call.send)
         except Exception:
             log.exception("Exception in ASGI application")
         finally:
             del self._calls[number]
             if not call.is_over:
-                self._link.send_despite_shortage(Gone(number))
+                self._link.send_despite_shortage(CallGone(number))
 
 
 def _become_front(parent_pid: int, serve: Callable[[], NoReturn]) -> NoReturn:
@@ -132,14 +132,14 @@ def _become_front(parent_pid: int, serve: Callable[[], NoReturn]) -> NoReturn:
     serve()
 
 
-class _Call:
+class _RelayedCall:
     """An endpoint finds it as `request.state.connection`."""
 
-    def __init__(self, begin: Begin, tell: Callable[[ToFront], None]) -> None:
+    def __init__(self, begin: BeginCall, tell: Callable[[ToFront], None]) -> None:
         self.begin, self.ticket, self._tell = begin, begin.ticket, tell
         self.task: asyncio.Task[None] | None = None  # The event loop alone would not keep it.
         self.is_over = False  # The answer is whole, or the client has left.
-        self._piece: Piece | None = None  # Of the request's body.
+        self._piece: BodyPiece | None = None  # Of the request's body.
         self._has_asked = self._has_whole_body = self._is_piece_under_way = False
         self._news = asyncio.Event()
 
@@ -158,8 +158,8 @@ class _Call:
         """It has shown a valid token of this user."""
         self._tell(Recognised(self.begin.call, user))
 
-    def hear(self, frame: Piece | Next | Gone) -> None:
-        if isinstance(frame, Piece):
+    def hear(self, frame: BodyPiece | Next | CallGone) -> None:
+        if isinstance(frame, BodyPiece):
             self._piece = frame
         elif isinstance(frame, Next):
             self._is_piece_under_way = False
@@ -183,9 +183,9 @@ class _Call:
         if self.is_over:
             return
         if message["type"] == "http.response.start":
-            self._tell(Head(self.begin.call, message["status"], message["headers"]))
+            self._tell(AnswerHead(self.begin.call, message["status"], message["headers"]))
             return
-        self._tell(Piece(self.begin.call, message["body"], is_last := not message.get("more_body")))
+        self._tell(BodyPiece(self.begin.call, message["body"], is_last := not message.get("more_body")))
         self._is_piece_under_way, self.is_over = True, is_last
         self._wake()
 
