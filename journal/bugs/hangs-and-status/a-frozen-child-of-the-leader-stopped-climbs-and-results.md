@@ -6,7 +6,7 @@
 
 **Cause.** The leader waited half an hour for a child, on the one thread of a queue that results and climbs shared.
 
-**Fix.** The waiting thread looks at its child four times a second (`Worker` in `runtime/workshop.py`), also while it sends the request. A child is killed once it has been stopped for 2 s,
+**Fix.** The waiting thread looks at its child four times a second (`WorkshopChild` in `runtime/workshop.py`), also while it sends the request. A child is killed once it has been stopped for 2 s,
 or has neither run nor waited for a core for 10 s, as in a frozen control group or a read that hangs. The work is then tried again. Looks are counted, and not seconds, so a pause of the whole host costs no child.
 Climbs have [queues of their own](one-researchers-climbs-held-up-everybodys-results.md). In the same scene the climb now ends after 5 s.
 
