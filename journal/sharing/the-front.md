@@ -56,6 +56,8 @@ So **jobs a second have not risen** here. The slowest 1% is a quarter quicker.
 | Two rivals: 37afcbba | 34 s | 0 | 0.3 | 14.4 s | 0.31 |
 | The front with its first pulse, and skipped reports | 48 s | 75 | 0.0 | 13.0 s | 0.15 + 0.05 |
 | All changes | 37 s | 11 | 0.1 | 12.1 s | 0.19 + 0.11 |
+| One rival, for 20 s: 37afcbba | 24 s | 0 | 0.6 | 15.0 s | 0.46 |
+| All changes | 24 s | 0 | 0.3 | 12.1 s | 0.31 + 0.15 |
 
 **A leader with a third of a core is no better off, and may be worse off:** the front takes its part of that third, and a newcomer's `/health` took up to 16 s, against 11. The two new runs with two rivals also timed their ticks.
 
