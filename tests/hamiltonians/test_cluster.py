@@ -22,6 +22,7 @@ from bondchain.hamiltonians.evolution import evolution_jobs
 from bondchain.hamiltonians.ground import cooling_jobs
 from bondchain.hamiltonians.jobs import Call
 from bondchain.mps.gate import Truncation
+from bondchain.results.cooling import UNCONFIRMED
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.command import bondchain as command
@@ -180,7 +181,10 @@ def test_cooling_survives_a_restart_and_all_its_states_are_canonical(shared, tmp
     hamiltonian = exact.operator(drawn.still, drawn.count)
     check_cooled(result, bondchain.State.load(tmp_path / "final"), hamiltonian, drawn.bits, on_qubits)
     here = bondchain.ground_state(exact.text(drawn.still), 32, drawn.bits, progress=False)
-    assert result.converged and (result.state_digest, result.energy) == (here.state_digest, here.energy)
+    assert here.converged and (result.state_digest, result.energy) == (here.state_digest, here.energy)
+    assert result.converged is False and result.warnings == [UNCONFIRMED]
+    again = {"start_state": f"run:{run}", "progress": False, **shared.where}
+    assert bondchain.ground_state(exact.text(drawn.still), 32, **again).converged
     options = {"times": 0.3, "max_bond": 32, "error_bars": True, "progress": False}
     there = bondchain.evolve("X0 X1 + Z1 Z2", start_state=f"run:{run}", **options, **shared.where)
     assert there.plain_series == bondchain.evolve("X0 X1 + Z1 Z2", start_state=here, **options).plain_series
@@ -190,6 +194,16 @@ def test_drawn_jobs_on_a_cluster(shared):
     for seed in range(100, 107):
         assert not check_evolution(seed, **shared.where)["beyond"]
     assert check_ground_state(101, **shared.where)["cooled"]
+
+
+def test_a_kept_state_carries_the_error_of_its_steps(shared):
+    def second_stage(**where):
+        options = {"max_bond": 4, "progress": False, **where}
+        first = bondchain.evolve("X0 X1 + X1 X2 + Z0 + Z1 + Z2", 5, step=0.3, keep_state=True, **options)
+        return first.step_distance, bondchain.evolve("X0", 0.1, start_state=first, error_bars=True, **options)
+
+    (distance, there), (_, here) = second_stage(**shared.where), second_stage()
+    assert there.error_bars == here.error_bars and min(there.errors) > 2 * distance > 1e-6
 
 
 def test_no_upload_brings_other_matrices_or_settings(shared, tmp_path):

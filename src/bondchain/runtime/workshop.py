@@ -28,7 +28,7 @@ import psutil
 from bondchain.mps.watch import Stopped
 from bondchain.protocol.files import run_of, size_of
 from bondchain.protocol.names import job_of
-from bondchain.runtime.trash import NO_ROOM
+from bondchain.runtime.disk_room import NO_ROOM
 from bondchain.runtime.turns import OwnersTurns, Sponsor, current_watch
 from bondchain.schemas.refusals import NotFound, Refused
 from bondchain.system import children
