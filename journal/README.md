@@ -175,6 +175,8 @@ Release 0.3 added these:
 | [formatted-disks.md](saving/formatted-disks.md) | A disk is formatted once, and after every start the tokens wait for such disks |
 | [drained-disks.md](saving/drained-disks.md) | Only the disk itself says that it may be wiped |
 | [trash.md](saving/trash.md) | A deletion only moves files aside, and any store that has the job takes them back |
+| [what-the-trash-gives-way-for.md](saving/what-the-trash-gives-way-for.md) | What counts as a shortage, and in which order trashes are erased |
+| [life-of-a-job.md](saving/life-of-a-job.md) | What follows from a job's spec, how a climb ends at the memory, and the drawn lives that test both |
 | [what-a-store-cannot-see.md](saving/what-a-store-cannot-see.md) | A tombstone covers only the work that its store knew of, and a machine remembers its own folder |
 | [progress-notes.md](saving/progress-notes.md) | Each machine notes the store's last commit, so that a deletion can tell a crash from a restore |
 | [notice.md](saving/notice.md) | A machine's notice is used to move its files |
@@ -264,6 +266,7 @@ Release 0.3 added these:
 | [fair-shares.md](sharing/fair-shares.md) | Seats first, then shares, then nodes |
 | [jobs-and-members.md](sharing/jobs-and-members.md) | A job has members and a policy that names them. Large ones are runs, and small ones go out in batches |
 | [sweeps.md](sharing/sweeps.md) | A sweep is read once and travels as angles, and small members run in worker processes |
+| [the-front.md](sharing/the-front.md) | A second process for the API's connections, and what it has not gained |
 | [busy-queue.md](sharing/busy-queue.md) | What a busy queue showed |
 | [the-leaders-work.md](sharing/the-leaders-work.md) | The leader's work is linear in the machines, and a status does not wait for a tick |
 | [compiling-on-followers.md](sharing/compiling-on-followers.md) | Followers compile, light users go first, and short jobs have room of their own |
@@ -283,6 +286,9 @@ Release 0.3 added these:
 |---|---|
 | [steps.md](hamiltonians/steps.md) | The formula, the rung with a longer step, and drives that jump |
 | [cooling.md](hamiltonians/cooling.md) | Imaginary time in an ordinary job, and when it has converged |
+| [local-steps.md](hamiltonians/local-steps.md) | Steps that follow a drive, finding pulses, and the error that a state carries |
+| [sectors.md](hamiltonians/sectors.md) | Keeping a blockade or a count while cooling |
+| [second-start.md](hamiltonians/second-start.md) | Why `converged` needs a second start, and what that costs |
 
 | The code itself: `code/` | |
 |---|---|
@@ -304,6 +310,7 @@ Those that are still open say so, and are among the [known issues](../README.md#
 | [results/](bugs/results/) | Results, tables and start states |
 | [reports/](bugs/reports/) | Figures and plans that showed what was not so |
 | [states/](bugs/states/) | A job started from another state than was meant, or two series did not make one |
+| [models/](bugs/models/) | Evolutions and ground states that were wrong |
 | [gates/](bugs/gates/), [error-bars/](bugs/error-bars/) | The kernel, and confident wrong numbers |
 | [clients/](bugs/clients/) | Calls and their answers, between a client and the leader |
 | [operating/](bugs/operating/) | Commands and status that told the operator what was not so |
