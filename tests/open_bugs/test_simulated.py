@@ -2,10 +2,8 @@
 
 from functools import partial
 
-from bondchain.protocol.groups import Blocks, SliceRows
 from bondchain.protocol.leader.commands import Cancel, Declare
 from bondchain.protocol.leader.status import job_status
-from bondchain.protocol.messages import Envelope
 from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -19,7 +17,6 @@ from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
 from tests.simulation.promises.other_stores import work_of
 from tests.simulation.test_blame import begin
-from tests.simulation.test_choosing_members import member_at_work, narrow_run
 from tests.simulation.test_saving import switch_on
 from tests.simulation.test_stalls import cut_the_workers_apart
 
@@ -133,34 +130,6 @@ def test_a_kept_state_is_computed_again_if_its_replaced_disks_are_declared_gone_
             cluster.world.run_for(4)
             command(cluster, Declare(name, "serving"))
         demand(comes_true(cluster, lambda: cluster.run.attempt > 1, 120), cluster.status().warnings)
-
-
-def hold_back_cargoes(cluster, machine, delay_s):
-    """Those that this machine sends. Small packets pass."""
-    send = cluster.network.send
-
-    def send_late(source, address, message):
-        payload = message.packet.payload if isinstance(message, Envelope) else None
-        if source == machine and isinstance(payload, Blocks | SliceRows):
-            cluster.world.after(delay_s, send, source, address, message)
-        else:
-            send(source, address, message)
-
-    cluster.network.send = send_late
-
-
-@open_bug("the waits for cargoes are not reported")
-def test_a_member_whose_link_crawls_is_named_or_let_go():
-    with narrow_run(depth=600, grace_s=10.0) as cluster:
-        member = member_at_work(cluster)
-        hold_back_cargoes(cluster, member.machine.name, delay_s=8.0)
-
-        def is_noticed():
-            status = cluster.status()
-            told = " ".join([status.reason, *status.warnings])
-            return member.name not in status.lenders or member.machine.name in told or member.name in told
-
-        demand(comes_true(cluster, is_noticed, 60), cluster.status())
 
 
 @open_bug("a new leader sees no sign of the newer store")

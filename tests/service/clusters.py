@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import httpx
+import psutil
 from msgspec.structs import replace
 
 from bondchain.client import Client
@@ -57,9 +58,19 @@ class Cluster:
         self.operator = Client.as_operator(self.config, patience_s=120)
 
     def peak_bytes(self) -> int:
-        """The most memory that the coordinator of a one-host cluster has had."""
+        """The most memory that the coordinator of a one-host cluster has had, and that its front has."""
+        texts = (Path(f"/proc/{each.pid}/status").read_text() for each in self.coordinator_and_front())
+        return sum(int(text.partition("VmHWM:")[2].split()[0]) * 1024 for text in texts)
+
+    def coordinator_and_front(self) -> tuple[psutil.Process, psutil.Process]:
+        """Of a one-host cluster. The front is a fork, and so has the same command."""
         (pid,) = [each.pid for each in local.processes(self.folder) if each.role == "coordinator"]
-        return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024
+        coordinator = psutil.Process(pid)
+        for child in sorted(coordinator.children(), key=psutil.Process.create_time):
+            with suppress(psutil.Error):
+                if child.cmdline() == coordinator.cmdline():
+                    return coordinator, child
+        raise AssertionError("the coordinator has no front")
 
     def wait_for_files(self) -> None:
         """A new leader does not know where the runs' files are until the machines have listed them."""

@@ -4,11 +4,14 @@ All of a cluster's I/O is here, with the sockets in net/ and the database in sto
 
     node.py         a node's process
     coordinator.py  a coordinator's process
+    waking_time.py  how long a coordinator has been awake, and not paused
     tickets.py      telling which of two calls began first
     revocations.py  keeping revocations outside the store
     tasks.py        doing the work that a state machine asks for
     members.py      worker processes for the small members of a list
     workshop.py     a coordinator's children, for work on large results
+    judging.py      those that ask a job's policy what to run next
+    turns.py        whose work these children do next, and when it is called off
     disk.py         a machine's folder, where a file appears whole or not at all
     disk_room.py    how much room its file system has, as far as that is known
     trash.py        where deleted and pruned files wait in that folder
