@@ -229,6 +229,7 @@ Release 0.3 added these:
 | [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 | [fixes-of-release-0.2.md](testing/fixes-of-release-0.2.md) | The full list of what release 0.2 fixed, added and sped up |
 | [cost-of-the-fixes.md](testing/cost-of-the-fixes.md) | What the fixes of `bugs/` cost in speed |
+| [cost-of-the-fixes-of-0.4.md](testing/cost-of-the-fixes-of-0.4.md) | The same for those after 37afcbba |
 | [record-against-every-promise.md](testing/record-against-every-promise.md) | For each promise, what a record of clients' calls under faults showed |
 | [record-with-restores.md](testing/record-with-restores.md) | The same at a later commit, with restores and drains of coordinators under load |
 | [other-versions.md](testing/other-versions.md) | The quick tests at the lowest versions, and on the newest Python |
