@@ -17,6 +17,7 @@ from bondchain.system.claims import granting
 WIDEST_UNPLANNED = 384
 # What a gate at the cap takes, in its own sites, whether it is dense or by blocks. The leader plans with it.
 SITES_PER_GATE = 6.5
+LEAST_SITES_PER_GATE = 4  # In its place, if memory is short and components are weighed twice.
 
 
 class GateNeed(NamedTuple):

@@ -68,7 +68,7 @@ def cost_of_run(study: Study, truncation: Truncation, hardware: Hardware) -> Run
     footprint = footprint.if_read_locally() if study.reader.is_local else footprint
     walk_bytes = LEAST_COPIES_PER_WALK * study.reader.largest_walk_bytes(_widest_site(outlook))
     footprint = replace(footprint, walk_bytes=walk_bytes)
-    least = least_bytes(outlook, footprint)
+    least = max(least_bytes(outlook, footprint), _least_beside_bra_bytes(study, outlook))
     why = why_too_large(
         outlook, footprint, [hardware.memory_bytes / hardware.node_count] * hardware.node_count
     )
@@ -102,6 +102,14 @@ def _widest_site(outlook: Outlook) -> Extent:
     return Extent(
         int(dimensions.max()), int((2 * dimensions[:-1] * dimensions[1:] * outlook.fills[-1]).max())
     )
+
+
+def _least_beside_bra_bytes(study: Study, outlook: Outlook) -> float:
+    """Small sites keep all their halves until the bra's walks have passed."""
+    dimensions, sizes = outlook.dimensions[-1], outlook.sizes_bytes[-1]
+    small_bytes = sizes @ (2 * dimensions[:-1] * dimensions[1:] < LARGE_SITE_ENTRIES)
+    bra_bytes = study.bra.size_bytes
+    return bra_bytes and float(bra_bytes + sizes.sum() + study.reader.memory_factor * small_bytes)
 
 
 def _peak_bytes(study: Study, outlook: Outlook, footprint: Footprint, hardware: Hardware) -> float:

@@ -91,6 +91,10 @@ class Failure(Struct, frozen=True):
         return any(place.is_control for place in self.places)
 
     @property
+    def is_in_gate(self) -> bool:
+        return any(place.work == "gates" for place in self.places)
+
+    @property
     def was_refused(self) -> bool:
         """The node has refused a task its memory, and has found no other program to blame."""
         return self.kind in ("too large", "brief", "unclaimed")
@@ -99,6 +103,10 @@ class Failure(Struct, frozen=True):
     def is_shortage(self) -> bool:
         """Did the run's own work run out of memory?"""
         return self.kind in SHORTAGES and not self.is_of_control
+
+    @property
+    def is_harmless_shortage(self) -> bool:
+        return self.is_shortage and self.kind not in HARMS
 
 
 class Death(Struct, frozen=True):
@@ -169,7 +177,7 @@ class Level(IntEnum):
     WATCHED = 1  # It still does, but it has lately lost an attempt.
     ALONE = 2  # From here on it is *quarantined*: it shares no node with another run.
     ELSEWHERE = 3  # It keeps off the machines on which it has failed.
-    MORE_MEMORY = 4  # It gets twice the nodes on which it ran out, up to all, and then only the larger ones.
+    MORE_MEMORY = 4  # It gets twice the nodes on which it ran out, while more help; then only larger ones.
     SET_ASIDE = 5  # It gets only idle nodes, at doubling intervals. Whoever waits for its result is told.
 
 
@@ -188,6 +196,12 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
     too_small_bytes: int = 0  # and on a node with this much memory.
     verdict: str = ""  # Why it is set aside.
     accusation: Accusation | None = None
+    most_threads: int = 0  # Unless this is 0, more nodes than have so many could not share its state.
+
+    @property
+    def wanted_threads(self) -> int:
+        """Those whose memory it asks for."""
+        return min(self.least_threads, self.most_threads or self.least_threads)
 
     @property
     def is_quarantined(self) -> bool:
@@ -224,9 +238,14 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
         return FailureHistory(Level.ALONE, 0, self.quarantine_count, self.failed_layer, self.passed_layer)
 
 
-def is_one_task(failure: Failure, node_bytes: float = math.inf) -> bool:
-    """Is it a single task that does not fit? More nodes cannot share that, unless it is a load."""
+def is_one_task(failure: Failure, node_bytes: float = math.inf, part_share: float = 1.0) -> bool:
+    """Is it a single task that does not fit? More nodes cannot share that, unless it is a load.
+
+    Or unless it is a gate, of which members could leave a node only `part_share`.
+    """
     if any(place.work == "load" for place in failure.places):
         return False
+    if part_share < 1 and failure.is_in_gate:
+        return part_share * failure.needed_bytes + RESERVE_BYTES > node_bytes
     is_nearly_all = failure.held_bytes < NEGLIGIBLE_SHARE * failure.needed_bytes
     return is_nearly_all or failure.needed_bytes + RESERVE_BYTES > node_bytes

@@ -89,6 +89,9 @@ class ReadoutPlan:
             )
         self.draws_samples = request.shots > 0
         self.read_sites = set(self.short.qubits).union(*(walk.sites for walk in self.walks))
+        # Only these keep halves. Walks for amplitudes, or with a bra, read none.
+        of_walks = (walk.sites for walk in self.walks if walk.reads_halves or isinstance(walk, SampleWalk))
+        self.half_sites = set(self.short.qubits).union(*of_walks)
         # Samples need only the right environments.
         is_more_read = self.short.qubits or self.short.schmidt_bonds
         self.reads_only_samples = self.draws_samples and not is_more_read

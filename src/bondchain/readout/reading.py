@@ -285,7 +285,8 @@ class Reading:
         # the other comes. Both are kept for a long walk. Schmidt values need an environment kept too.
         for_schmidt_values = len(plan.short.schmidt_bonds) / site_count / 2
         self.memory_factor = 0.0 if is_local else (2 if self._long_walks else 1) + for_schmidt_values
-        self.memory_factor += bool(request.bra_digest)  # The walk from the right leaves a third half.
+        if request.bra_digest:  # Its walks keep the sites, and the one from the right leaves a third half.
+            self.memory_factor = 3 * len(plan.half_sites) / site_count + for_schmidt_values
 
     def _dissolve(self, short_lines: dict[int, list[int]]) -> list[int]:
         """Empty these lines, and return the walks that need no turns.

@@ -52,7 +52,7 @@ class Traversal:
         results, crossed = work.run(threads), []
         factors = results.numbers[:, 0, 0].real.tolist()
         for resting, (half, closed, is_rescaled) in zip(step.sites, products, strict=True):
-            kept_half = results.tensor(half) if resting.site.index in self._plan.read_sites else None
+            kept_half = results.tensor(half) if resting.site.index in self._plan.half_sites else None
             made, beyond = (
                 Crossed(True, kept_half, factors[closed] if is_rescaled else 1.0),
                 results.tensor(closed),
@@ -120,7 +120,7 @@ class Traversal:
         arrived = by_sectors.environment_of(moving.near, pattern, side)
         keeps_far = side == LEFT and site.index in self._plan.short.schmidt_bonds
         if not moving.unclosed:
-            made = Crossed(True, arrived=arrived if site.index in self._plan.read_sites else None)
+            made = Crossed(True, arrived=arrived if site.index in self._plan.half_sites else None)
             made = replace(self._with_half(made, site.tensor, threads), arrived=None)
             beyond = by_sectors.environment_of(moving.far, pattern, RIGHT) if keeps_far else None
             return StepDone(crossed=[self._kept(made, resting, arrived, beyond, step.is_memory_short)])

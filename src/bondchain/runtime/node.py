@@ -83,6 +83,7 @@ from bondchain.system.threads import Threads
 
 TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
+LONGEST_REST_S = 0.1  # Of a worker between two tasks, while there are more tasks than cores.
 MEASURE_EVERY_S = 0.5  # Memory, and the backlogs of links.
 FREE_MEMORY_AFTER_S = 5.0  # Without a run. The next of a busy queue would only take it all again.
 
@@ -387,7 +388,16 @@ class NodeProcess:
             task: ComputeTask | None = self._tasks.get()
             kernel.hold_core(self._node.identity.threads)
             while task:
-                task = self._do_task(task, as_worker=True)
+                began_s = time.monotonic()
+                if task := self._do_task(task, as_worker=True):
+                    self._let_others_compute(time.monotonic() - began_s)
+
+    def _let_others_compute(self, took_s: float) -> None:
+        """A long gate gives its core to a spare worker, and would never get it back from one that goes on."""
+        threads = self._node.identity.threads
+        if self._node.compute_task_count - len(self._awaiting_memory) > threads:
+            with kernel.without_core():
+                time.sleep(min(took_s / threads, LONGEST_REST_S))
 
     def _do_task(self, task: Task, as_worker: bool = False) -> ComputeTask | None:
         """Do the task, and tell the node. Returns what `_feed` does."""

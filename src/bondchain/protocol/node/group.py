@@ -33,10 +33,12 @@ from bondchain.protocol.node.saving import Saver, writers_of
 from bondchain.protocol.node.spread_gates import SpreadGates
 from bondchain.protocol.node.spread_readings import SpreadReadings
 from bondchain.protocol.tasks import NEARLY_DONE_S, PlaceBlocks, ReadBlocks, RunStep
+from bondchain.system.memory import RESERVE_BYTES
 
 TELL_EVERY_S, TELL_IDLE_EVERY_S = 0.1, 2.0  # A member's standing: while it has work, and otherwise.
 # Parts are dealt only while they leave a node's memory no fuller than this.
 PARTS_UP_TO_SHARE = 0.8
+BESIDE_RESERVE_SHARE = 0.9  # Of what its budget would grant. On a small node that is less.
 LEAST_KEPT_BYTES = 2**22  # The gates of a smaller site are likely to run whole.
 
 
@@ -188,7 +190,8 @@ class GroupWork:
     def _standing_for(self, owner: str) -> Standing:
         node = self._node
         self._serial += 1
-        free_bytes = int(PARTS_UP_TO_SHARE * node.memory_bytes) - node.used_bytes()
+        beside_reserve_bytes = BESIDE_RESERVE_SHARE * (node.memory_bytes - RESERVE_BYTES)
+        free_bytes = int(min(PARTS_UP_TO_SHARE * node.memory_bytes, beside_reserve_bytes)) - node.used_bytes()
         return Standing(
             self._serial,
             node.pace.speed,

@@ -6,8 +6,8 @@
 
 A weighed part holds its memory until all parts of its gate are weighed. If members admitted parts by
 themselves, two gates could wait for each other for ever. So the owner keeps the books, and deals a gate only
-when all its parts fit. If nothing could make room, it deals the gate all the same, and a part that then finds
-no memory fails the attempt, as a whole gate would.
+when all its parts fit. If nothing could make room, it overdraws the books as little as it can, and a part
+that then finds no memory fails the attempt, as a whole gate would.
 """
 
 import math
@@ -18,6 +18,7 @@ from statistics import median_high
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.mps.memory import LEAST_SITES_PER_GATE
 from bondchain.mps.program import Program
 from bondchain.mps.spread.header import SiteHeader, spread_out
 from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, PartWritten, Report
@@ -40,6 +41,7 @@ DEALS_AT_ONCE = (
     4  # Each keeps the node from answering for some milliseconds. The rest wait for the next news.
 )
 RETRY_AFTER_S = 0.5  # Or when a gate ends. Finding that one does not fit takes far longer than dealing it.
+OVERDRAFTS = 0.0, 0.1, 0.25, 0.5, math.inf  # Of a node's memory, beyond its room. The first that will do.
 WAITING_SHARE = 0.25  # A gate may wait for so much of its time for members that have yet to be heard.
 
 
@@ -198,15 +200,20 @@ class SpreadGates:
         if len(standings) <= len(self._attempt.members) and not has_waited:
             return False
         hands, try_number, share = self._hands(standings, gate), left.try_count + 1, self._share_of(gate)
-        if (deal := gate.plan.deal(hands, try_number, share)) is None:
-            if self.dealt or any(each.is_emptying for each in standings.values()):
+        for overdraft in OVERDRAFTS:
+            extra_bytes = overdraft * node.memory_bytes
+            roomier = [replace(hand, room_bytes=hand.room_bytes + extra_bytes) for hand in hands]
+            if deal := gate.plan.deal(roomier, try_number, share):
+                break
+            fits_whole = self._fits_whole(gate, roomier[0])  # A part needs a copy of its blocks.
+            is_any_awaited = len(standings) <= len(self._attempt.members) and not fits_whole
+            if self.dealt or is_any_awaited or any(each.is_emptying for each in standings.values()):
                 self._retry_s = node.clock.now_s + RETRY_AFTER_S
                 return False
-            if self._fits_whole(gate, hands[0]):  # A part needs a copy of its blocks, and a whole gate none.
+            if fits_whole:
                 self._run_whole(gate.pair)
                 return True
-            deal = gate.plan.deal([replace(hand, room_bytes=math.inf) for hand in hands], try_number, share)
-            assert deal is not None
+        assert deal is not None
         whole_s = (hands[0].load_s + gate.plan.cost_s) / hands[0].speed
         is_of_little_use = LEAST_SPREAD_GAIN * deal.duration_s > whole_s
         if (
@@ -221,6 +228,11 @@ class SpreadGates:
         return True
 
     def _fits_whole(self, gate: _GroupGate, own: Hand) -> bool:
+        """The kernel cannot plan a whole gate on headers, so the need of spread sites is estimated."""
+        sites = gate.pair.left, gate.pair.right
+        if gathered_bytes := sum(each.site.tensor.nbytes for each in sites if each.spread):
+            largest_bytes = max(each.site.tensor.nbytes for each in sites)
+            return gathered_bytes + LEAST_SITES_PER_GATE * largest_bytes <= own.room_bytes
         return self._gates.whole_bytes(gate.pair) <= own.room_bytes
 
     def _standings_of_group(self) -> dict[str, Standing]:

@@ -13,6 +13,7 @@
     group_options.py  which nodes those groups get
     partition.py   dividing a chain among unequal nodes
     memory.py      what a node has room for
+    memory_groups.py  groups for gates that fit a node only in parts
     forecast.py    where the work will be
     outlook.py     how large the bonds will be for the rest of the run
     coming_bonds.py  which of those bonds a layout should be made for

@@ -30,7 +30,15 @@ from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, 
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
 from bondchain.protocol.placement.group_options import GroupOptions, fit_for_groups
 from bondchain.protocol.placement.groups import GroupPlanner
-from bondchain.protocol.placement.memory import Shortages, even_cuts, in_order_of, is_even, rooms_bytes
+from bondchain.protocol.placement.memory import (
+    NodeCounts,
+    Shortages,
+    even_cuts,
+    in_order_of,
+    is_even,
+    rooms_bytes,
+)
+from bondchain.protocol.placement.memory_groups import GroupTrials
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
 from bondchain.protocol.placement.spares import Whereabouts, with_spares
 from bondchain.protocol.placement.speeds import (
@@ -104,21 +112,49 @@ class Balancer:
         self._regret_s = 0.0
         self._unfilled_s = 0.0  # For so long, idle nodes could have helped its slowest groups.
         self.is_spread = False  # Its cuts are even in bytes, and not in work: see memory.py.
-        self._shortages = Shortages(program.site_count)
+        self._shortages, self._trials = Shortages(program.site_count), GroupTrials()
         self._has_stood_still = False  # The attempt began spread, and no cut has moved since.
+        self._first_group_nodes = 0  # If it began spread and with members: how many nodes were fit for those.
+        self._could_have_begun_in_groups = True  # Not if only a reading was left that needs whole sites.
 
     def see_shortage(
-        self, chain: ChainState, workers: Sequence[Worker], layout: Layout, node: str, is_squeezed: bool
+        self,
+        chain: ChainState,
+        workers: Sequence[Worker],
+        layout: Layout,
+        node: str,
+        is_squeezed: bool,
+        is_in_gate: bool = False,
     ) -> bool:
-        """The run has run out of memory on this node. Say whether other cuts would have been of no use.
+        """The run has run out of memory on this node. Say whether other layouts would have been of no use.
 
         A move takes memory too, so only an attempt whose cuts have stood still from its start is proof.
         """
         shortages = self._shortages
         shortages.note_sizes(chain.sizes_bytes, chain.is_measured)
+        if workers and chain.is_measured and (is_in_gate or layout.members):
+            self._trials.see_large_gate(chain, min(each.memory_bytes for each in workers))
+        if self._first_group_nodes and not is_squeezed:
+            self._trials.see_tried(self._first_group_nodes, int(chain.layers.min()))
+        if layout.members or (
+            self._could_have_begun_in_groups and self._next_groups(workers, shortages.sizes)
+        ):
+            return False
         if len(workers) <= 1 or not (self._has_stood_still and is_even(layout, workers, shortages.sizes)):
             return len(workers) == 1 and self._has_stood_still
         return shortages.see_even(layout.by_node.get(node, range(0)), len(workers), is_squeezed)
+
+    @property
+    def part_share(self) -> float:
+        """After a shortage: members could leave a node with so much of a large gate. 1 if they could not."""
+        return self._trials.part_share if self.may_spread and self._balance else 1.0
+
+    def helpful_counts(self, workers: Sequence[Worker]) -> NodeCounts:
+        """After a shortage on these workers. Further nodes may help as owners, or as members."""
+        as_owners = self._shortages.helpful_counts(workers)
+        in_group = self._trials.useful_nodes if self.part_share < 1 else 0
+        least = len(workers) + 1 if len(workers) < in_group else as_owners.least
+        return NodeCounts(least, as_owners.most and max(as_owners.most, in_group))
 
     def is_reading(self, chain: ChainState) -> bool:
         """Is nothing left but the last reading? Its state then stays where it is, unless a node goes."""
@@ -153,7 +189,7 @@ class Balancer:
         Never None if there is no current layout, or if it uses a node that is not among the workers.
         `checkpoint` is given for a restart after a loss: see spares.py.
         """
-        is_off = not self.may_spread or self.is_spread or (self.is_reading(chain) and not self.reads_locally)
+        is_off = not self.may_spread or (self.is_reading(chain) and not self.reads_locally)
         if is_off and current and current.members:
             alone = current.without_members()
             return self.propose(now_s, chain, workers, alone, checkpoint) or Move(alone, _NO_USE_FOR_MEMBERS)
@@ -173,8 +209,9 @@ class Balancer:
         self._threads = float(threads @ threads / threads.sum())  # Those of the average thread's node.
         self._link = typical_link(worker.link for worker in workers)
         if self.is_spread:
-            return self._spread(chain, workers, current, forced_by)
-        self._shortages, self._has_stood_still = Shortages(self._site_count), False
+            return self._spread(chain, workers, current, forced_by, may_have_members=not is_off)
+        self._shortages, self._trials = Shortages(self._site_count), GroupTrials()
+        self._has_stood_still, self._first_group_nodes, self._could_have_begun_in_groups = False, 0, True
         clocked = self._clocked_speeds.update((), 0.0)
         fastest_first = sorted(workers, key=lambda worker: -clocked.get(worker.name, 1.0))
         kept = checkpoint and with_spares(checkpoint, fastest_first, chain, may_have_members=not is_off)
@@ -377,17 +414,38 @@ class Balancer:
         return choice if saving_s(choice) > 0 else None
 
     def _spread(
-        self, chain: ChainState, workers: list[Worker], old: Layout | None, forced_by: str
+        self,
+        chain: ChainState,
+        workers: list[Worker],
+        old: Layout | None,
+        forced_by: str,
+        may_have_members: bool,
     ) -> Move | None:
         self.nodes_reason = "it has run out of memory, so it fills all the nodes that it is given alike"
         sizes, workers = self._shortages.sizes, in_order_of(old, workers)
         if forced_by != _FIRST_LAYOUT or not sizes.any():  # Until the sites are loaded, `chain` only guesses.
             sizes = np.maximum(sizes, chain.sizes_bytes)
-        if old and not forced_by and is_even(old, workers, sizes):
-            return None
+        groups = self._next_groups(workers, sizes) if may_have_members else None
+        if groups:
+            self.nodes_reason = "it has run out of memory, so its nodes share its large gates"
+        if old and not forced_by:
+            is_wide_enough = groups and old.members and len(old.range_of) >= len(groups.range_of)
+            if is_wide_enough or (not groups and not old.members and is_even(old, workers, sizes)):
+                return None
         self._has_stood_still = forced_by == _FIRST_LAYOUT
-        layout = lay_out([worker.name for worker in workers], even_cuts(workers, sizes))
+        if self._has_stood_still:
+            self._first_group_nodes = len(self._nodes_for_groups(workers)) if groups else 0
+            self._could_have_begun_in_groups = may_have_members
+        layout = groups or lay_out([worker.name for worker in workers], even_cuts(workers, sizes))
         return Move(layout, forced_by or _SHORT_OF_MEMORY)
+
+    def _next_groups(self, workers: Sequence[Worker], sizes: Array) -> Layout | None:
+        if self.part_share == 1:
+            return None
+        return self._trials.next_layout(self._nodes_for_groups(workers), sizes)
+
+    def _nodes_for_groups(self, workers: Sequence[Worker]) -> list[Worker]:
+        return fit_for_groups(workers, self._link)[: self.helpful_counts(workers).most or None]
 
     def _even_cuts(self, workers: list[Worker], old: Layout | None, forced_by: str) -> Move | None:
         self.nodes_reason = _BALANCING_IS_OFF

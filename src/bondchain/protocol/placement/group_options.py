@@ -42,6 +42,16 @@ def fit_for_groups(workers: Sequence[Worker], link: LinkSpeed) -> list[Worker]:
     ]
 
 
+def inner_cuts(sizes_bytes: Array, start: int, stop: int, group_size: int) -> tuple[int, ...]:
+    """They share out the bytes of a range. Any nodes without a share are the last."""
+    if group_size == 1:
+        return ()
+    own_bytes, ones = sizes_bytes[start:stop], np.ones(group_size)
+    cuts = Partitioner(own_bytes, np.zeros(stop - start - 1), own_bytes, ones, np.inf * ones).best()
+    inner = sorted(set(cuts[1:-1]) - {0})
+    return tuple(start + each for each in inner) + (stop,) * (group_size - 1 - len(inner))
+
+
 class GroupOptions:
     """As `LayoutOptions`. The pace is that of one layer."""
 
@@ -141,13 +151,7 @@ class GroupOptions:
         )  # A swing would bring two large gates together.
 
     def _inner_cuts(self, start: int, stop: int, size: int) -> tuple[int, ...]:
-        """They share out the bytes that the range will have. Any nodes without a share are the last."""
-        if size == 1:
-            return ()
-        sizes_bytes, ones = self._planner.held_bytes[start:stop], np.ones(size)
-        cuts = Partitioner(sizes_bytes, np.zeros(stop - start - 1), sizes_bytes, ones, np.inf * ones).best()
-        inner = sorted(set(cuts[1:-1]) - {0})
-        return tuple(start + each for each in inner) + (stop,) * (size - 1 - len(inner))
+        return inner_cuts(self._planner.held_bytes, start, stop, size)
 
     def _kept_groups(self, cuts: list[int], sizes: list[int]) -> tuple[list[list[str]], list[str]]:
         """By range, the nodes that it takes over from the group with most of its bytes. And all others."""

@@ -5,25 +5,27 @@ values that it retains (node/retained.py), and the workspace of its tasks. A *fo
 three take for each byte of the sites.
 
 All that is a model. A run that has run out of memory all the same is *spread*: each of its nodes gets the
-same share of its memory filled, whatever that does to the speed. Only if that layout runs out too is the run
-too large for these nodes.
+same share of its memory filled, whatever that does to the speed. Only if that layout runs out too, and so
+do any with members (memory_groups.py), is the run too large for these nodes.
 """
 
 import math
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps.memory import SITES_PER_GATE
+from bondchain.mps.memory import LEAST_SITES_PER_GATE, SITES_PER_GATE
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.outlook import Outlook
-from bondchain.protocol.placement.partition import Partitioner, range_sums
+from bondchain.protocol.placement.partition import TOLERANCE, Partitioner, range_sums
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.readout.memory import LARGE_SITE_ENTRIES
 from bondchain.readout.request import Request, reading_layers
@@ -32,13 +34,19 @@ from bondchain.system.memory import RESERVE_BYTES
 LEAST_FOOTPRINT = 2.0  # The sites, and a checkpoint's copy of each.
 MOST_MEMORY_FACTOR = 3.0  # Of a reading with entropies; any other has 1 less. See `Reading.memory_factor`.
 LOCAL_MEMORY_FACTOR = 1.0
-LEAST_SITES_PER_GATE = 4  # In place of SITES_PER_GATE, if memory is short and components are weighed twice.
 PLANNED_SHARE = 0.8  # Of a node's memory. The rest is for retained values, further readings and their walks.
 GATES_SHARE = 0.25  # Of a node's memory. No more is set aside for gates, unless one alone needs it.
 WALKS_SHARE, SPREAD_WALKS_SHARE = 1 / 16, 1 / 128  # Of a node's memory.
 UNEVEN = 1.05  # A spread run's cuts move once a node is this many times as full as it need be.
 EVEN_SHORTAGES_FOR_PROOF, RELIEF = 3, 1.15  # After each, the sites of that node count so many times as much,
 MOST_RELIEF = 64.0  # up to this in all.
+
+
+class NodeCounts(NamedTuple):
+    """How many nodes, like those of an attempt that has run out, could have done better."""
+
+    least: float = 0  # With fewer, the fullest would be no emptier. Infinite if no number would do.
+    most: int = 0  # More than these could not help. 0 if that is not known.
 
 
 class Shortages:
@@ -68,6 +76,17 @@ class Shortages:
             self._largest_sizes = self._measured_sizes = np.maximum(self._measured_sizes, sizes)
         else:
             self._largest_sizes = np.maximum(self._largest_sizes, sizes)
+
+    def helpful_counts(self, workers: Sequence[Worker]) -> NodeCounts:
+        """A site cannot be cut, so at best the fullest node has only the largest."""
+        sizes, memories = self._measured_sizes, _memory_bytes(workers)
+        if not (workers and sizes.any()):
+            return NodeCounts()
+        most = _nodes_to_hold(sizes, UNEVEN * sizes.max() * memories.min() / memories.max())
+        if len(workers) >= most:
+            return NodeCounts(math.inf, most)
+        fullest = (range_sums(sizes, even_cuts(workers, sizes)) / memories).max()
+        return NodeCounts(min(most, _nodes_to_hold(sizes, (1 - TOLERANCE) * fullest * memories.max())), most)
 
     def see_even(self, sites: range, worker_count: int, is_squeezed: bool) -> bool:
         """The node of these sites has run out, in a layout that was even. Has relief been tried enough?"""
@@ -221,8 +240,16 @@ def is_even(layout: Layout, workers: Sequence[Worker], sizes: Array) -> bool:
 
 def in_order_of(layout: Layout | None, workers: Sequence[Worker]) -> list[Worker]:
     """First those that the layout uses, from left to right, so that few sites have to move."""
-    places = {each.node: place for place, each in enumerate(layout.ranges if layout else ())}
+    places = {name: place for place, name in enumerate(layout.range_of if layout else ())}
     return sorted(workers, key=lambda worker: (places.get(worker.name, len(places)), worker.place_in_line()))
+
+
+def _nodes_to_hold(sizes: Array, room_bytes: float) -> int:
+    """If each takes sites for as long as it has room, and at least one."""
+    before, count, start = np.append(0, sizes.cumsum()).tolist(), 0, 0
+    while start < len(sizes):
+        count, start = count + 1, max(start + 1, bisect_right(before, before[start] + room_bytes) - 1)
+    return count
 
 
 def _memory_bytes(workers: Sequence[Worker]) -> Array:

@@ -63,7 +63,8 @@ class Parties:
                 picked = [node for node in picked if node not in slow][:-1]
             # It asks for twice the threads on which it ran out of memory. Rather than move onto as few again
             # and lose its work, it waits for its turn.
-            if picked and (place == 0 or 2 * total_threads(picked) > need.least_threads):
+            threads = total_threads(picked)
+            if picked and (place == 0 or 2 * threads > need.least_threads or threads >= need.wanted_threads):
                 reserved[party] = picked
                 free -= {node.name for node in picked}
         return reserved
@@ -95,13 +96,15 @@ def _pick(
     """
     run_counts = Counter(name for claim in claims for name in claim.nodes)
     own = {name for claim in claims if claim.party == party for name in claim.nodes}
+    unused = {name for claim in claims if claim.party == party for name in claim.unused}
 
-    def preference(node: Worker) -> tuple[bool, bool, bool, int]:
-        return node in slow, node.name in need.occupied, node.name not in own, run_counts[node.name]
+    def preference(node: Worker) -> tuple[bool, bool, bool, bool, int]:
+        name = node.name
+        return node in slow, name in need.occupied, name not in own, name in unused, run_counts[name]
 
     picked, threads = [], 0
     for node in sorted(nodes, key=preference):
-        if threads < max(1, need.least_threads):
+        if threads < max(1, need.wanted_threads):
             picked.append(node)
             threads += node.threads
     return picked

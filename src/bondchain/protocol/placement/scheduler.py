@@ -6,6 +6,7 @@ by itself, in three steps:
 1. Each run gets a share of the threads (shares.py).
 2. The shares become nodes. Runs keep the nodes that they have, as far as their shares go. Small runs share
    nodes, and large ones do not. A run in its last reading keeps those with sites, whatever its share.
+   So does a run keep the members whose memory its gates need.
 3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py). Runs of one node are
    moved together only once a wider run has long been owed their nodes (packing.py).
 
@@ -131,7 +132,9 @@ class _NodeAllotment:
         has_only_one = len(claim.nodes) == 1 and not had
         for name in sorted(claim.nodes, key=lambda name: (name in claim.unused, name in claim.members)):
             is_at_hand = name in self._workers and name not in had and self._may_use(claim, name)
-            must_stay = has_only_one or (claim.is_reading and name not in claim.unused)
+            must_stay = (
+                has_only_one or name in claim.needed or (claim.is_reading and name not in claim.unused)
+            )
             if is_at_hand and (must_stay or self._is_due(claim, name)):
                 self._give(claim, name)
 

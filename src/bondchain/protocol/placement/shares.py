@@ -40,6 +40,11 @@ class Quarantine(Struct, frozen=True):
     least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
     occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
     is_set_aside: bool = False  # It has no share, and gets only the nodes that no other run has a use for.
+    most_threads: int = 0  # Unless this is 0, its state could not be shared among more than so many.
+
+    @property
+    def wanted_threads(self) -> int:
+        return min(self.least_threads, self.most_threads or self.least_threads)
 
 
 class Claim(Struct, frozen=True):
@@ -63,6 +68,7 @@ class Claim(Struct, frozen=True):
     harmful_job: str = ""  # Its job, if another run of that has done harm. This one may do the same.
     member_threads: int = 0  # So many more would help its large gates: see groups.py.
     members: frozenset[str] = frozenset()  # Those of its nodes that it gives up next after the unused ones.
+    needed: frozenset[str] = frozenset()  # Those that it keeps, as its gates fit only in parts.
     is_paused: bool = False  # Its attempt waits for a silent node, and could not use another meanwhile.
 
     @property

@@ -28,9 +28,10 @@ from bondchain.protocol.placement.memory import (
     walks_bytes,
     why_too_large,
 )
+from bondchain.protocol.placement.memory_groups import needed_nodes
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.spares import Whereabouts
-from bondchain.protocol.placement.speeds import STATE_SHARE, Worker
+from bondchain.protocol.placement.speeds import STATE_SHARE, Worker, total_threads
 from bondchain.protocol.run import disk_room, haste, participants
 from bondchain.protocol.run.arithmetic import note_start
 from bondchain.protocol.run.checkpoints import (
@@ -49,7 +50,7 @@ from bondchain.protocol.run.eligibility import (
 from bondchain.protocol.run.escalation import LayersReached
 from bondchain.protocol.run.participants import Reports, ShardsToLoad, may_go, reports_on, starting_shards
 from bondchain.protocol.run.progress import Progress, Stage, TimeLeft
-from bondchain.protocol.run.quarantine import suspect_layers
+from bondchain.protocol.run.quarantine import Loss, suspect_layers
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import (
     Stall,
@@ -148,12 +149,16 @@ class RunController(Controller):
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
             self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
         members = self._roster.identities(run.plan.layout.members if run.plan else ())
-        is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
+        chain = self.progress.chain()
+        is_reading, needed = run.plan is not None and self.balancer.is_reading(chain), frozenset[str]()
+        if run.plan and members:
+            needed = needed_nodes(chain, run.plan.layout, min(each.memory_bytes for each in members))
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
             state_bytes_bound=self._state_bytes_bound,
             member_threads=max(self.balancer.member_threads, sum(each.threads for each in members)),
             members=frozenset(each.name for each in members),
+            needed=needed,
             is_reading=is_reading,
             would_lose_reading=is_reading or (run.plan is not None and self._is_in_first_reading),
         )
@@ -260,6 +265,20 @@ class RunController(Controller):
         for_gates_bytes = math.inf if is_reading_near else at_cap_bytes / STATE_SHARE
         return min(footprint * progress.state_bytes, for_gates_bytes)
 
+    def _see_shortage(self, loss: Loss, layout: Layout, workers: list[Worker]) -> Loss:
+        """Add what other layouts, and more nodes, could do about it."""
+        assert loss.failure is not None
+        balancer, chain, is_squeezed = self.balancer, self.progress.chain(), loss.failure.kind == "squeezed"
+        was_even = balancer.see_shortage(
+            chain, workers, layout, loss.node, is_squeezed, loss.failure.is_in_gate
+        )
+        return replace(
+            loss.in_layout(layout, chain),
+            was_even=was_even,
+            helpful=balancer.helpful_counts(workers),
+            part_share=balancer.part_share,
+        )
+
     def _prepare_for_notice(self, workers: list[Worker], footprint: float) -> None:
         self._run_ahead.cannot_spare_a_machine = needs_largest_machine(
             workers, footprint * self.progress.state_bytes, footprint * self._state_bytes_bound
@@ -328,7 +347,7 @@ class RunController(Controller):
             epoch=epoch,
             layout=move.layout,
             participants=participants.at_start(move.layout, loads, version, roster),
-            suspect_layers=suspect_layers(run.failure_history),
+            suspect_layers=suspect_layers(run.failure_history, bool(move.layout.members)),
             has_control=run.failure_history.calls_for_control,
             has_memory_control=run.failure_history.calls_for_memory_control,
             walks_bytes=walks_bytes(workers, self.balancer.is_spread),
@@ -401,16 +420,15 @@ class RunController(Controller):
             stall = self.health.check_loading(plan, reports, progress, workers) or stall
         if stall and stall.give_up:
             if (loss := stall.loss) and loss.is_for_memory:
-                chain, is_squeezed = progress.chain(), bool(loss.failure and loss.failure.kind == "squeezed")
-                was_even = self.balancer.see_shortage(chain, workers, plan.layout, loss.node, is_squeezed)
-                stall = replace(stall, loss=loss.in_layout(plan.layout, chain, was_even))
+                stall = replace(stall, loss=self._see_shortage(loss, plan.layout, workers))
             self._lost_s = roster.clock.now_s
             draft.update(loss_times=self._checkpoints.interval.see_lost_attempt())
             self._give_up(draft, stall)
             return stall
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
             self._prepare_restart(draft, plan, workers)
-            if self.state is RunState.RUNNING and self.health.awaits_flapping_nodes(stall):
+            can_spare_them = total_threads(workers) >= draft.run.failure_history.wanted_threads
+            if self.state is RunState.RUNNING and can_spare_them and self.health.awaits_flapping_nodes(stall):
                 self._rebalance(draft, plan, reports, workers)
             return stall
 

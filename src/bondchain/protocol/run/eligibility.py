@@ -20,7 +20,7 @@ from bondchain.protocol.cluster.saving_elsewhere import cannot_save, is_sick
 from bondchain.protocol.files import working_copy_of
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.memory import PLANNED_SHARE
-from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
+from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes, total_threads
 from bondchain.protocol.run.escalation import has_failed_twice_at_a_gate
 from bondchain.system.memory import RESERVE_BYTES
 
@@ -58,7 +58,8 @@ def with_enough_memory(
     if not workers:
         return []
     steady = [each for each in workers if not roster.outages.is_aside(each.name)]
-    if 0 < len(steady) < len(workers) and needed_bytes() <= usable_bytes(steady):
+    has_asked_for_more = total_threads(steady) < run.failure_history.wanted_threads
+    if 0 < len(steady) < len(workers) and not has_asked_for_more and needed_bytes() <= usable_bytes(steady):
         workers = steady
     owners, names = roster.as_workers(run.plan.layout.range_of if run.plan else ()), _names(workers)
     dropped = [each for each in owners if each.name not in names and roster.responsive(each.name)]
@@ -131,7 +132,7 @@ def _with_sick_disks(run: Run, workers: list[Worker], roster: Roster) -> list[Wo
 
 def have_enough_memory(run: Run, workers: list[Worker], state_bytes: int) -> bool:
     """To begin with, as far as its state and its failures tell."""
-    has_threads = sum(worker.threads for worker in workers) >= run.failure_history.least_threads
+    has_threads = total_threads(workers) >= run.failure_history.wanted_threads
     return has_threads and room_for_state_bytes(workers) >= state_bytes
 
 

@@ -14,7 +14,8 @@ A run is *failed* only on direct proof, which a second machine must confirm (acc
 - It has crashed, raised or hung at the very same gate on several machines, whose controls pass
   (node/control.py). A run is deterministic, while chance strikes anywhere.
 - A node has measured that it lacks the room, with no other program to blame, while the run had all nodes
-  that could help, in a layout that was even in bytes (placement/memory.py).
+  that could help, in a layout that was even in bytes (placement/memory.py), and after any with members that
+  could (placement/memory_groups.py).
 
 When nothing is left to try but the evidence is weaker, the run is *set aside*. What machines or other
 programs do is no evidence at all, nor is a shortage that has passed when the node measures. For those, a run
@@ -91,11 +92,12 @@ class LostAttempt(Struct, frozen=True):
     was_even: bool  # No other cuts would have left the fullest node more memory.
     threads: int  # Of the nodes that it had throughout.
     node_bytes: int  # The memory of the node that failed.
+    part_share: float = 1.0  # Members could leave a node with so much of a large gate.
 
     @property
     def can_be_shared(self) -> bool:
         """Could more nodes share what did not fit?"""
-        return self.record is not None and not is_one_task(self.record.failure, self.node_bytes)
+        return bool(self.record and not is_one_task(self.record.failure, self.node_bytes, self.part_share))
 
     @property
     def was_killed_by_gate(self) -> bool:
@@ -114,13 +116,14 @@ class Prospects(Struct, frozen=True):
     absent: set[str]  # They may have such memory, but are off, drained or unfit for work.
     working_threads: int  # Of all nodes at work whose memory could help.
     largest_bytes: int  # The most memory that any node may have, here or absent.
+    most_threads: int = 0  # Unless this is 0, more nodes than have so many could not help.
 
 
 class Ruling(Struct, frozen=True):
     """What follows for the run."""
 
     history: FailureHistory
-    pause_s: float = 0.0  # It keeps its nodes meanwhile.
+    pause_s: float = 0.0  # It keeps its nodes meanwhile only if that is short.
     wanted: set[str] = set()  # The machines whose memory it may need.
     await_s: float = 0.0  # It waits so long for one of them, and leaves its nodes to others meanwhile.
     proof: str = ""  # If there is any, the run fails with this reason.
@@ -221,7 +224,7 @@ def _judge_heavy_gate(
         return None
     if lost.can_be_shared and (wider := _more_nodes(history, lost, prospects)):
         # Other runs are suspended for the last node. Having lost a restart, they can bear that only once.
-        takes_last_node = history.least_threads < prospects.working_threads <= wider.history.least_threads
+        takes_last_node = history.wanted_threads < prospects.working_threads <= wider.history.wanted_threads
         return replace(wider, await_s=REBOOT_S) if takes_last_node else wider
     if len(repeats) < rule.repeats:
         return None
@@ -230,9 +233,11 @@ def _judge_heavy_gate(
 
 def _more_nodes(history: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ruling | None:
     """None if the attempt had all that are at work, and the run has asked for the others."""
-    if (prospects.untried or prospects.absent) and 2 * lost.threads > history.least_threads:
-        wider = replace(history, level=Level.MORE_MEMORY, count=0, least_threads=2 * lost.threads)
-        return Ruling(wider, wanted=prospects.absent)
+    least_threads = max(2 * lost.threads, history.least_threads)
+    wider = replace(history, least_threads=least_threads, most_threads=prospects.most_threads)
+    asks_for_more = least_threads > history.least_threads or wider.wanted_threads > history.wanted_threads
+    if (prospects.untried or prospects.absent) and asks_for_more:
+        return Ruling(replace(wider, level=Level.MORE_MEMORY, count=0), wanted=prospects.absent)
     if not prospects.untried:
         return None
     # This attempt shows nothing. And only another control can show that a sick machine has healed.
@@ -270,7 +275,10 @@ def _describe_harm(repeats: list[FailureRecord]) -> str:
 
 
 def has_failed_twice_at_a_gate(history: FailureHistory) -> bool:
-    return bool(history.failures) and len(_at_same_gate(history)) > 1
+    """Not if the gate was refused its memory, which harms no node."""
+    if not history.failures or history.failures[-1].failure.is_harmless_shortage:
+        return False
+    return len(_at_same_gate(history)) > 1
 
 
 def _shows_sickness(record: FailureRecord) -> bool:

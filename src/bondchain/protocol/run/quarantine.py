@@ -4,6 +4,7 @@ The tracker gathers the facts for that decision from the roster, tells the sched
 calls for, times its pauses, and releases it once it has got past the trouble and has run well for a while.
 """
 
+import math
 from collections import Counter
 from typing import NamedTuple
 
@@ -18,9 +19,18 @@ from bondchain.protocol.failures import HARMS, Failure, FailureHistory, FailureR
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.memory import NodeCounts
 from bondchain.protocol.placement.shares import Quarantine
 from bondchain.protocol.run.accusations import others, with_second_word
-from bondchain.protocol.run.escalation import LARGER_BY, LayersReached, LostAttempt, Prospects, Ruling, judge
+from bondchain.protocol.run.escalation import (
+    LARGER_BY,
+    SHORT_PAUSE_S,
+    LayersReached,
+    LostAttempt,
+    Prospects,
+    Ruling,
+    judge,
+)
 
 # A quarantine lasts four times as long as the run's last, and the rest between the tries of a run that is set
 # aside twice as long. Both go from the first of these to the second.
@@ -35,19 +45,21 @@ class Loss(Struct, frozen=True):
 
     node: str
     failure: Failure | None = None  # None if nothing is known about what the node was doing.
-    was_even: bool = True  # No other cuts would have left the fullest node more memory.
+    was_even: bool = True  # No other layout would have left the fullest node more memory.
+    helpful: NodeCounts = NodeCounts()
+    part_share: float = 1.0  # Members could leave a node with so much of a large gate.
 
     @property
     def is_for_memory(self) -> bool:
         return self.failure is not None and self.failure.is_shortage
 
-    def in_layout(self, layout: Layout, chain: ChainState, was_even: bool) -> "Loss":
+    def in_layout(self, layout: Layout, chain: ChainState) -> "Loss":
         """A node that was killed could not say what it held, so that is worked out from its sites."""
         failure, own = self.failure, layout.by_node.get(self.node)
         if failure and failure.kind == "oom kill" and own:
             held_bytes = chain.footprint * chain.sizes_bytes[own.start : own.stop].sum()
             failure = replace(failure, held_bytes=int(held_bytes))
-        return Loss(self.node, failure, was_even)
+        return replace(self, failure=failure)
 
 
 class _Wait(NamedTuple):
@@ -77,17 +89,20 @@ class FailureTracker:
             if node.identity.machine in machines or not _is_larger(node, history.too_small_bytes)
         )
         occupied = frozenset(name for name, node in nodes.items() if node.runs.keys() - {run.id})
-        return Quarantine(avoided, history.least_threads, occupied, history.is_set_aside)
+        return Quarantine(
+            avoided, history.least_threads, occupied, history.is_set_aside, history.most_threads
+        )
 
     def wants_no_nodes(self, run: Run) -> bool:
-        """It rests while it is set aside, or it has run out on all nodes that work and waits for another."""
+        """It is set aside and rests, or makes a long pause, or waits for the memory of an absent machine."""
         if is_resting(run, self._roster):
             return True
-        wait = self._wait
-        if (
-            not (wait and wait.ruling.wanted)
-            or self._roster.clock.now_s >= wait.since_s + wait.ruling.await_s
-        ):
+        if (wait := self._wait) is None:
+            return False
+        waited_s = self._roster.clock.now_s - wait.since_s
+        if wait.ruling.pause_s > max(SHORT_PAUSE_S, waited_s):
+            return True
+        if not wait.ruling.wanted or waited_s >= wait.ruling.await_s:
             return False
         prospects = self._prospects(run, ())
         return prospects.absent >= wait.ruling.wanted and prospects.working_threads <= wait.working_threads
@@ -136,8 +151,9 @@ class FailureTracker:
             was_even=loss.was_even,
             threads=sum(node.threads for node in roster.identities(granted)),
             node_bytes=roster.nodes[loss.node].memory_bytes if failure else 0,
+            part_share=loss.part_share,
         )
-        before, prospects = run.failure_history, self._prospects(run, granted)
+        before, prospects = run.failure_history, self._prospects(run, granted, loss.helpful)
         ruling = judge(before, lost, prospects)
         ruling = with_second_word(
             ruling, lost.record, self._able_machines(run), roster.machines.certificate_of
@@ -162,7 +178,7 @@ class FailureTracker:
             draft.end("failed", f"{ruling.proof} {WHAT_IS_KEPT}")
         draft.update(failure_history=history)
 
-    def _prospects(self, run: Run, granted: tuple[str, ...]) -> Prospects:
+    def _prospects(self, run: Run, granted: tuple[str, ...], helpful: NodeCounts | None = None) -> Prospects:
         roster, states = self._roster, self._roster.declared.states
         for_good = {machine for machine, state in states.items() if state in ("gone", "revoked")}
         nodes = {
@@ -183,13 +199,24 @@ class FailureTracker:
         # These have computed once, but this coordinator knows nothing of their nodes.
         unheard = set(roster.past_workers) - for_good - set(map(roster.machine_of, roster.nodes))
         sizes_bytes = [nodes[name].memory_bytes for name in expected]
+        largest_bytes = max([roster.largest_node_bytes if unheard else 0, *sizes_bytes])
+        lacked, most_threads = useful.difference(granted), 0
+        if helpful and helpful.most and (had := [nodes[name] for name in useful.intersection(granted)]):
+            least_bytes = min(each.memory_bytes for each in had)
+            larger = {name for name in lacked if _is_larger(nodes[name], least_bytes)}
+            if helpful.least == math.inf or (helpful.least > len(useful) and not unheard):
+                lacked = larger
+                unheard = unheard if roster.largest_node_bytes > LARGER_BY * least_bytes else set()
+            if not larger:
+                most_threads = helpful.most * max(each.identity.threads for each in had)
         return Prospects(
             serving=set(machine_of.values()) - states.keys(),
             working=self._working_machines(run),
-            untried={machine_of[name] for name in (useful & at_work).difference(granted)},
-            absent={machine_of[name] for name in (useful - at_work).difference(granted)} | unheard,
+            untried={machine_of[name] for name in lacked & at_work},
+            absent={machine_of[name] for name in lacked - at_work} | unheard,
             working_threads=sum(nodes[name].identity.threads for name in useful & at_work),
-            largest_bytes=max([roster.largest_node_bytes if unheard else 0, *sizes_bytes]),
+            largest_bytes=largest_bytes,
+            most_threads=most_threads,
         )
 
     def _machines_to_avoid(self, run: Run) -> set[str]:
@@ -249,15 +276,18 @@ def why_quarantined(history: FailureHistory) -> str:
     return f"{record.node}: {record.failure.text}{where}"
 
 
-def suspect_layers(history: FailureHistory) -> tuple[int, int]:
+def suspect_layers(history: FailureHistory, has_members: bool = False) -> tuple[int, int]:
     """The start and stop of the layers whose gates and readings the next attempt must run one at a time.
 
     That is slow, and not worth it for the kernel's first kill, which having nodes of its own usually cures.
+    Those gates run whole, so after a refusal of memory a layout that `has_members` has no such layers.
     """
     failures = [record.failure for record in history.failures if not record.failure.is_of_control]
     failures = [failure for failure in failures if failure.kind != "killed"]
     places = [place for failure in failures[-1:] for place in failure.places if place.work != "load"]
     if not places or [failure.kind for failure in failures] == ["oom kill"]:
+        return 0, 0
+    if has_members and failures[-1].is_harmless_shortage:
         return 0, 0
     return min(place.first_layer for place in places), max(place.last_layer for place in places) + 1
 
