@@ -55,3 +55,18 @@ def test_a_walk_over_a_state_with_a_charge_carries_no_more_than_one_environments
     for seed in range(4):
         read_in_any_order(reader, 0, sites, seed, watch)
     assert 100 < max(carried) < 0.4 * 64**2
+
+
+@pytest.mark.parametrize("wanted", [{"bra_digest": "own"}, {"amplitudes": ("0" * 11,)}])
+def test_no_halves_are_kept_for_walks_that_read_none(wanted):
+    program, sites = evolved(11, 14, 5)
+    reader, with_halves = (
+        Reader(program, Request(("Z5",), exact_readout=True, **wanted), bra=list(map(as_bra, sites))),
+        set(),
+    )
+
+    def watch(step):
+        with_halves.update(each.site.index for each in step.sites if any(own.half for own in each.crossed))
+
+    read_in_any_order(reader, 14, sites, 0, watch)
+    assert with_halves == {5}

@@ -2,7 +2,7 @@
 
 import threading
 from functools import partial
-from unittest.mock import Mock, call
+from unittest.mock import MagicMock, Mock, call
 
 import pytest
 
@@ -99,3 +99,18 @@ def test_a_limit_is_not_held_against_a_job_that_comes_while_it_is_lowered(
 def test_a_node_outlives_a_refusal_of_memory_in_a_decision_that_is_about_no_one_run(process):
     process._node.handle.side_effect = [MemoryError(), [], []]
     process.feed(Tick(0.0))
+
+
+@pytest.mark.parametrize(("task_count", "awaiting_count", "rests"), [(1, 0, 0), (2, 1, 0), (2, 0, 2)])
+def test_a_spare_worker_leaves_the_core_to_a_long_gate_between_its_tasks(
+    process, monkeypatch, task_count, awaiting_count, rests
+):
+    monkeypatch.setattr("bondchain.runtime.node.kernel", kernel := MagicMock())
+    process._let_others_compute = partial(NodeProcess._let_others_compute, process)
+    process._node.identity.threads, process._node.compute_task_count = 1, task_count
+    process._awaiting_memory = set(range(awaiting_count))
+    process._tasks.get.side_effect = [ComputeTask(), EOFError]
+    process._do_task.side_effect = [ComputeTask(), ComputeTask(), None]
+    with pytest.raises(EOFError):
+        NodeProcess._work(process)
+    assert kernel.without_core.call_count == rests

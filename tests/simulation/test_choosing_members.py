@@ -187,3 +187,13 @@ def test_a_run_that_fails_twice_at_a_gate_has_no_members_and_its_nodes_are_membe
         cluster.until(lambda: runs["r1"].plan and runs["r1"].plan.layout.members)
         cluster.until(lambda: all(run.phase == "done" for run in runs.values()), within_s=600)
         finish(cluster, lambda: bob.is_content)
+
+
+def test_a_member_that_never_loads_is_let_go_once_the_layout_drops_it():
+    with narrow_run() as cluster:
+        name = min(cluster.processes.keys() & {"n3", "n4", "n5"} - cluster.run.plan.participants.keys())
+        cluster.machine_of[name].volume.full = True
+        cluster.until(lambda: name in cluster.run.plan.participants)
+        cluster.until(lambda: name not in cluster.run.plan.layout.range_of)
+        cluster.until(lambda: name not in cluster.run.plan.participants, within_s=10)
+        assert cluster.run.attempt == 1

@@ -4,6 +4,8 @@ import pytest
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.messages import Fetching
+from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
 from bondchain.protocol.run.health import HealthCheck
 from tests.simulation.harness.people import insist
@@ -110,3 +112,16 @@ def test_nobody_is_told_to_start_a_revoked_machine():
             cluster.world.spawn(insist(cluster, Declare(machine, state)))
         cluster.until(lambda: "no node is available" in cluster.status().reason)
         assert cluster.status().reason == "no node is available. Start one, or end a drain"
+
+
+def test_a_loader_that_waits_for_a_frozen_holder_is_not_blamed(monkeypatch):
+    with scene(moves_per_s=0.001, machine_count=5, grace_s=10.0) as cluster:
+        cluster.world.run_for(3)
+        cluster.only_keep_files("n4")
+        cluster.world.run_for(2)
+        fetch = Fetching("r1/file", cluster.processes["n4"].core.identity.files_address, 1.0, 0, 1, 0.0)
+        delay_a_load(cluster, monkeypatch, 12.0)
+        monkeypatch.setattr(FileKeeper, "fetches", lambda _: (fetch,))
+        cluster.power_off(cluster.machines["m4"])
+        status = cluster.until(lambda: "files" in (status := cluster.status()).reason and status, 12)
+        assert list(status.unreachable) == ["n4"] and "from n4, which does not answer" in status.reason

@@ -232,3 +232,17 @@ def test_arriving_sites_get_memory_ahead_of_a_task_that_waits(monkeypatch):
     budget.release(20 * MIB)
     gate.join(60)
     assert not gate.is_alive()
+
+
+def test_the_last_measurements_stand_while_no_file_can_be_opened():
+    script = """
+import os, resource, psutil
+from bondchain.system.memory import Budget, FirstLimits, total_bytes
+budget = Budget(2**30, lambda: psutil.Process(os.getppid()).memory_info().rss)
+before = budget.limit_bytes(), budget.is_half_used(), total_bytes()
+resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+assert before == (budget.limit_bytes(), budget.is_half_used(), total_bytes())
+FirstLimits().note("r1")
+assert budget.reserve(2**20) == 2**20 and budget.refusal(2**40).needed_bytes == 2**40
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -6,6 +6,7 @@ same figures that a node enforces, because the node reports them from here.
 """
 
 import ctypes
+import errno
 import gc
 import os
 import platform
@@ -17,7 +18,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import psutil
 
@@ -44,6 +45,9 @@ HEAPS_SHARE, THREADS_SHARE = 1 / 16, 1 / 4  # The most that they may take of wha
 LEAST_NODE_BYTES = 384 * 2**20  # An idle node holds about a third of this, and sets another third aside.
 REMEMBERED_JOBS = 4096  # Far more than come to a node between two attempts at one run.
 _M_ARENA_MAX = -8  # For mallopt.
+_NO_DESCRIPTOR = errno.EMFILE, errno.ENFILE
+
+T = TypeVar("T")
 
 
 class _CgroupFiles(NamedTuple):
@@ -86,7 +90,7 @@ _own_limit = _OwnLimit()
 
 
 def limit_own_memory(size_bytes: int | None, children_bytes: Callable[[], int] = int) -> None:
-    _own_limit.size_bytes, _own_limit.children_bytes = size_bytes, children_bytes
+    _own_limit.size_bytes, _own_limit.children_bytes = size_bytes, _or_as_before(children_bytes)
 
 
 def parse_size(text: str) -> int:
@@ -125,7 +129,7 @@ def ensure_room(needed_bytes: int) -> int:
 
 def total_bytes(root: Path = Path("/")) -> int:
     """The memory that this process and its relatives have between them."""
-    return min([psutil.virtual_memory().total, *(limit for limit, _ in _cgroups(root))])
+    return min([_machine_memory().total, *(limit for limit, _ in _limited_groups(root))])
 
 
 def bytes_beside_parent() -> int:
@@ -142,9 +146,9 @@ def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
 
     `reusable_bytes` is address space that the allocator holds but does not use.
     """
-    machine = psutil.virtual_memory()
+    machine = _machine_memory()
     rooms = [machine.available - int(RESERVE_SHARE * machine.total), _own_room(reusable_bytes)]
-    rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _cgroups(root)]
+    rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _limited_groups(root)]
     return min(rooms) - RESERVE_BYTES
 
 
@@ -189,7 +193,7 @@ class Budget:
         end_idle_children: Callable[[], None] = lambda: None,
     ) -> None:
         """`share_bytes` is this node's part of `total_bytes`. What its child processes use counts too."""
-        self._share_bytes, self._children_bytes = share_bytes, children_bytes
+        self._share_bytes, self._children_bytes = share_bytes, _or_as_before(children_bytes)
         self._end_idle_children = end_idle_children
         self._idle_bytes, self._first_address_limit = _resident_bytes(), _address_limit()
         self._allowance_bytes, self._measured_s = 0, 0.0
@@ -390,25 +394,58 @@ def oom_kill_count(root: Path = Path("/")) -> int:
 
     It is the count of this process's control group if that has one, or else the whole machine's.
     """
-    groups = (root / version.mount / group for version, group in _own_cgroups(root))
-    paths = [folder / name for folder in groups for name in ("memory.events", "memory.oom_control")]
-    for path in [*paths, root / "proc/vmstat"]:
-        if count := re.search(r"^oom_kill (\d+)$", _read(path), re.MULTILINE):
-            return int(count[1])
+    with suppress(OSError):
+        groups = (root / version.mount / group for version, group in _own_cgroups(root))
+        paths = [folder / name for folder in groups for name in ("memory.events", "memory.oom_control")]
+        for path in [*paths, root / "proc/vmstat"]:
+            if count := re.search(r"^oom_kill (\d+)$", _read(path), re.MULTILINE):
+                return int(count[1])
     return 0
 
 
+def _or_as_before(measure: Callable[..., T]) -> Callable[..., T]:
+    """Measuring opens files. While the process can open none, the last measurement stands."""
+    last: dict[tuple[object, ...], T] = {}
+
+    def measured(*arguments: object) -> T:
+        try:
+            last[arguments] = measure(*arguments)
+        except OSError as error:
+            if error.errno not in _NO_DESCRIPTOR or arguments not in last:
+                raise
+        return last[arguments]
+
+    return measured
+
+
+@_or_as_before
+def _machine_memory() -> Any:
+    return psutil.virtual_memory()
+
+
+@_or_as_before
+def _own_memory() -> Any:
+    return psutil.Process().memory_info()
+
+
+@_or_as_before
+def _limited_groups(root: Path) -> list[tuple[int, int]]:
+    return list(_cgroups(root))
+
+
 def _resident_bytes() -> int:
-    return int(psutil.Process().memory_info().rss)
+    return int(_own_memory().rss)
 
 
 def _largest_sibling_bytes() -> int:
     """The most that is held by any process that was forked from the same parent, as a machine's nodes are."""
-    own, sizes = psutil.Process(), [0]
-    for sibling in psutil.process_iter():
-        with suppress(psutil.Error):
-            if sibling.ppid() == own.ppid() and sibling.cmdline() == own.cmdline():
-                sizes.append(sibling.memory_info().rss)
+    sizes = [0]
+    with suppress(OSError):
+        own = psutil.Process()
+        for sibling in psutil.process_iter():
+            with suppress(psutil.Error):
+                if sibling.ppid() == own.ppid() and sibling.cmdline() == own.cmdline():
+                    sizes.append(sibling.memory_info().rss)
     return int(max(sizes))
 
 
@@ -418,7 +455,7 @@ def _address_limit() -> int:
 
 def _address_room() -> int:
     limit = _address_limit()
-    return 2**62 if limit == resource.RLIM_INFINITY else int(limit - psutil.Process().memory_info().vms)
+    return 2**62 if limit == resource.RLIM_INFINITY else int(limit - _own_memory().vms)
 
 
 def _own_room(reusable_bytes: int = 0) -> int:
@@ -449,7 +486,9 @@ def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
 def _read(path: Path) -> str:
     try:
         return path.read_text()
-    except OSError:
+    except OSError as error:
+        if error.errno in _NO_DESCRIPTOR:  # That must not pass for the lack of a limit.
+            raise
         return ""
 
 

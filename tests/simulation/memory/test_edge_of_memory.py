@@ -107,7 +107,7 @@ def test_a_run_leaves_its_nodes_to_others_during_a_long_pause(monkeypatch):
 
 @contextmanager
 def gates_that_fit_only_in_parts(monkeypatch, least_group, lost_count=0):
-    """The middle gate of r1 is refused its memory, unless so many nodes share it and so many attempts are lost."""
+    """The middle gate of r1 is refused its memory in so many attempts, and unless so many nodes share it."""
 
     def harm_from(node, task, result):
         share, place = node.core.run_shares.get(task.place.run), task.place

@@ -192,6 +192,7 @@ class RunShare:
         report.settled_epoch = plan.epoch if self.links.has_move_arrived else 0
         if sites is None:
             report.busy = not (self.control.has_passed or self.failure)
+            report.empty = not (plan.participants[self._node.name].brings_sites or self.failure)
             return report
         report.loaded, report.horizon, report.surprise = True, sites.horizon, self._site_table.surprise
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy or self.links.are_carrying

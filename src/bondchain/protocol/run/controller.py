@@ -32,6 +32,7 @@ from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import FailureTracker, why_set_aside
 from bondchain.protocol.run.stalls import (
     Stall,
+    name_some,
     why_last_copies_are_awaited,
     why_no_node_can_run,
     why_not_loadable,
@@ -220,11 +221,30 @@ class Controller(ABC):
         """An attempt that waits for shards which have gone out of reach ends before its nodes are blamed."""
         if stall is None or stall.give_up or self.health.check_silence(draft.plan):
             return stall
+        if silent := self._silent_sources(
+            participants.still_loading(draft.plan, reports).keys() & stall.unreachable
+        ):
+            return Stall(
+                f"the run's files are being fetched from {name_some(silent)}, which does not answer", silent
+            )
         awaited = (shard for _, own in self._awaited_shards(draft, draft.plan, reports) for shard in own)
         if (missing := why_not_loadable(self._roster, draft, awaited)) is None:
             return stall
         machines = self._roster.machines
         return replace(missing, give_up=not any(map(machines.is_listing, machines)))
+
+    def _silent_sources(self, loaders: set[str]) -> tuple[str, ...]:
+        """The silent nodes from which these fetch. Empty unless each of them waits for one."""
+        roster, sources = self._roster, set[str]()
+        nodes = roster.nodes.items() if loaders else ()
+        silent = {node.identity.files_address: name for name, node in nodes if not roster.responsive(name)}
+        for who in roster.identities(loaders):
+            keeper = roster.machines[who.machine].keeper
+            fetches = roster.nodes[keeper.name].report.fetches if keeper else ()
+            if not (own := {silent[each.address] for each in fetches if each.address in silent}):
+                return ()
+            sources |= own
+        return tuple(sorted(sources))
 
     # Ending an attempt.
 
