@@ -169,6 +169,7 @@ class GroupWork:
 
     def follow(self, assignment: Assignment) -> None:
         self._hurried, self._must_rest = assignment.hurried, assignment.must_rest
+        self.spread_gates.is_memory_short = assignment.is_memory_short
 
     def tick(self) -> None:
         self.fetching.tick()

@@ -42,6 +42,8 @@ DEALS_AT_ONCE = (
 )
 RETRY_AFTER_S = 0.5  # Or when a gate ends. Finding that one does not fit takes far longer than dealing it.
 OVERDRAFTS = 0.0, 0.1, 0.25, 0.5, math.inf  # Of a node's memory, beyond its room. The first that will do.
+# After a shortage these come first, since a node's allocator holds more than the books show.
+MARGINS = -0.3, -0.24, -0.18, -0.12, -0.06
 WAITING_SHARE = 0.25  # A gate may wait for so much of its time for members that have yet to be heard.
 
 
@@ -91,6 +93,7 @@ class SpreadGates:
         self._last_gates: dict[int, tuple[int, float]] = {}  # By bond: the layer and the cost.
         self._has_news = False  # By which a waiting gate might now be dealt.
         self._retry_s = 0.0
+        self.is_memory_short = False
         # The caller takes these two: sites to be placed again, and sites to be made whole first.
         self.done: list[TrackedSite] = []
         self.to_make_whole: list[TrackedSite] = []
@@ -200,7 +203,7 @@ class SpreadGates:
         if len(standings) <= len(self._attempt.members) and not has_waited:
             return False
         hands, try_number, share = self._hands(standings, gate), left.try_count + 1, self._share_of(gate)
-        for overdraft in OVERDRAFTS:
+        for overdraft in MARGINS * self.is_memory_short + OVERDRAFTS:
             extra_bytes = overdraft * node.memory_bytes
             roomier = [replace(hand, room_bytes=hand.room_bytes + extra_bytes) for hand in hands]
             if deal := gate.plan.deal(roomier, try_number, share):
@@ -219,7 +222,7 @@ class SpreadGates:
         if (
             is_of_little_use
             and not (left.spread or right.spread or gate.name)
-            and self._fits_whole(gate, hands[0])
+            and self._fits_whole(gate, roomier[0])
         ):
             self._run_whole(gate.pair)
         else:

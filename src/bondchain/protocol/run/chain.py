@@ -185,6 +185,7 @@ class RunController(Controller):
             saved_layer=restart_point(saved).layer,
             must_rest=self._must_rest(run),
             held_senders=self._held_senders(run),
+            is_memory_short=run.failure_history.has_run_out_of_memory,
             is_checkpoint_awaited=self._checkpoints.is_awaited or self._checkpoints.is_late(run),
         )
 
