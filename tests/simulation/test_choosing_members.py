@@ -1,16 +1,20 @@
 """The leader's side of groups. The real balancer chooses, for tiny gates that it takes for large ones."""
 
 from contextlib import ExitStack, contextmanager
+from itertools import permutations
 from unittest.mock import patch
 
 import pytest
 
+from bondchain.protocol.groups import Carrier
+from bondchain.protocol.messages import Envelope
 from bondchain.readout.request import Request
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.members import members_at, shares_in
 from tests.simulation.harm.poison import Poison
 from tests.simulation.harness.groups import small_groups
+from tests.simulation.harness.network import Network
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
@@ -197,3 +201,19 @@ def test_a_member_that_never_loads_is_let_go_once_the_layout_drops_it():
         cluster.until(lambda: name not in cluster.run.plan.layout.range_of)
         cluster.until(lambda: name not in cluster.run.plan.participants, within_s=10)
         assert cluster.run.attempt == 1
+
+
+def test_a_link_between_members_that_carries_no_cargo_is_named_and_left(monkeypatch):
+    def send(network, source, address, message):
+        is_cargo = isinstance(message, Envelope) and isinstance(message.packet.payload, Carrier)
+        if not (is_cargo and {message.sender, message.receiver} == pair):
+            real_send(network, source, address, message)
+
+    real_send, pair, reasons = Network.send, set(), set()
+    monkeypatch.setattr(Network, "send", send)
+    with narrow_run(depth=12, grace_s=10.0) as cluster:
+        member = member_at_work(cluster)
+        pair |= {member.name, cluster.run.plan.layout.range_of[member.name].node}
+        cluster.until(lambda: reasons.add(cluster.status().reason) or cluster.run.attempt > 1, within_s=40)
+        assert {f"{one} is cut off from {other}" for one, other in permutations(pair)} & reasons
+        cluster.until(lambda: cluster.run.phase == "done", within_s=600)

@@ -3,8 +3,9 @@
 None of them asks for room. A reader has found that before it fetches (fetching.py), and the rest is small or
 is in an owner's books (spread_gates.py).
 
-A cargo may wait for minutes behind more urgent ones for other peers, so its link's silence means nothing.
-Meanwhile the sender *knocks* on the lane of parts, and only that lane tells whether the peer is cut off.
+A cargo may wait for minutes behind more urgent ones for other peers, so its link's silence alone means
+nothing. Meanwhile the sender *knocks* on the lane of parts, which tells whether the peer is cut off. But a
+link may pass knocks and drop all large packets. So cargoes count as unanswered once nothing leaves the node.
 """
 
 from collections import Counter, deque
@@ -16,6 +17,7 @@ from bondchain.protocol.node.link import Links
 
 TICK_EVERY_S = 0.1  # Nothing waits for an acknowledgement here, so several payloads can share one.
 LATE_AFTER_S = 1.0  # So a shorter silence is nothing to report.
+STILL_AFTER_S = 2.5  # Cargoes of which none has moved for so long begin to count as unanswered.
 KNOCK_EVERY_S = 0.5  # Cargoes are acknowledged, and asked about, only so often too.
 
 
@@ -28,6 +30,7 @@ class GroupLinks:
         # node from leaving, and none is sent to one that the layout does not name.
         self._sent, self._received = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
         self._tick_s = self._knock_s = 0.0
+        self._moved_s = self._node.clock.now_s  # When any bytes were last seen to leave this node.
 
     def send(self, name: str, payload: GroupPayload, lane: Lane = "parts") -> None:
         """What is left to say to a node that has gone concerns only tries that were dropped."""
@@ -44,6 +47,8 @@ class GroupLinks:
 
     def tick(self) -> None:
         now_s, parts = self._node.clock.now_s, self.lanes["parts"]
+        if self._node.moving_backlogs:
+            self._moved_s = now_s
         if now_s < self._tick_s:
             return
         self._tick_s = now_s + TICK_EVERY_S
@@ -86,9 +91,16 @@ class GroupLinks:
         for peer in parts.by_peer:
             sent, received = traffic.get(peer[0], (0, 0))
             traffic[peer[0]] = sent + self._sent[peer], received + self._received[peer]
-        for name, wait_s in parts.unanswered_s().items():
+        for name, wait_s in (*parts.unanswered_s().items(), *self._still_cargoes().items()):
             if wait_s > LATE_AFTER_S:
                 unanswered_s[name] = max(wait_s, unanswered_s.get(name, 0.0))
+
+    def _still_cargoes(self) -> dict[str, float]:
+        """By peer: for how long they have been overdue."""
+        links = (link for lane in CARGO_LANES for link in self.lanes[lane].by_peer.values())
+        moved_s = max([self._moved_s, *(link.answered_s for link in links)])
+        overdue_s = self._node.clock.waited_s(moved_s) - STILL_AFTER_S
+        return {name: overdue_s for name, _ in self._awaiting_cargoes()}
 
     def _awaiting_cargoes(self) -> list[tuple[str, int]]:
         links = (each for lane in CARGO_LANES for each in self.lanes[lane].by_peer.items())

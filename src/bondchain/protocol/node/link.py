@@ -76,6 +76,11 @@ class Link:
         return not (self._unacknowledged or self._unsent)
 
     @property
+    def answered_s(self) -> float:
+        """When the peer last acknowledged a payload, or when the wait for that began."""
+        return self._answered_s
+
+    @property
     def unacknowledged_bytes(self) -> int:
         return sum(waiting.size_bytes for waiting in self._unacknowledged.values())
 

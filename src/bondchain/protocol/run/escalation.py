@@ -202,9 +202,11 @@ def _judge_shortage(
         return None
     if can_be_shared and prospects.absent:
         return Ruling(history, SHORT_PAUSE_S, prospects.absent, math.inf)
+    has_left_some = lost.threads < prospects.working_threads
+    nodes = "every node" + " that it could use" * has_left_some if can_be_shared else "a node"
     verdict = (
         f"{Outgrown.OPENING if is_proven else 'the bonds seem to have outgrown the memory'}, even with "
-        f"{'every node' if can_be_shared else 'a node'} to itself. On {record.node}: {failure.text}.\n"
+        f"{nodes} to itself. On {record.node}: {failure.text}.\n"
         f"  To fix: {HOW_TO_NEED_LESS}"
     )
     if any(place.work == "member" for place in failure.places):
