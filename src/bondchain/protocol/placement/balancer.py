@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.expected_bonds import saturated_bond
 from bondchain.mps.gate import Truncation
@@ -142,7 +143,8 @@ class Balancer:
             return False
         if len(workers) <= 1 or not (self._has_stood_still and is_even(layout, workers, shortages.sizes)):
             return len(workers) == 1 and self._has_stood_still
-        return shortages.see_even(layout.by_node.get(node, range(0)), len(workers), is_squeezed)
+        count = min(len(workers), shortages.helpful_counts(workers).most or len(workers))
+        return shortages.see_even(layout.by_node.get(node, range(0)), count, is_squeezed)
 
     @property
     def part_share(self) -> float:
@@ -445,7 +447,9 @@ class Balancer:
         return self._trials.next_layout(self._nodes_for_groups(workers), sizes)
 
     def _nodes_for_groups(self, workers: Sequence[Worker]) -> list[Worker]:
-        return fit_for_groups(workers, self._link)[: self.helpful_counts(workers).most or None]
+        """A slow link is better than too little memory."""
+        fit = fit_for_groups([replace(each, link=None) for each in workers], self._link)
+        return fit[: self.helpful_counts(workers).most or None]
 
     def _even_cuts(self, workers: list[Worker], old: Layout | None, forced_by: str) -> Move | None:
         self.nodes_reason = _BALANCING_IS_OFF
