@@ -59,6 +59,7 @@ def with_enough_memory(
         return []
     steady = [each for each in workers if not roster.outages.is_aside(each.name)]
     has_asked_for_more = total_threads(steady) < run.failure_history.wanted_threads
+    has_asked_for_more &= not roster.links.are_workers_apart  # Then one machine may do what two cannot.
     if 0 < len(steady) < len(workers) and not has_asked_for_more and needed_bytes() <= usable_bytes(steady):
         workers = steady
     owners, names = roster.as_workers(run.plan.layout.range_of if run.plan else ()), _names(workers)
