@@ -3,11 +3,13 @@
 import pytest
 
 from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.files import FetchError
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.messages import Fetching
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
 from bondchain.protocol.run.health import HealthCheck
+from bondchain.runtime.disk import Disk
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
@@ -125,3 +127,33 @@ def test_a_loader_that_waits_for_a_frozen_holder_is_not_blamed(monkeypatch):
         cluster.power_off(cluster.machines["m4"])
         status = cluster.until(lambda: "files" in (status := cluster.status()).reason and status, 12)
         assert list(status.unreachable) == ["n4"] and "from n4, which does not answer" in status.reason
+
+
+@pytest.mark.parametrize("slow_count", [1, 2])
+def test_a_fetch_that_trickles_is_called_off_only_if_a_better_holder_is_left(monkeypatch, slow_count):
+    def fetches(keeper):
+        """Each trickles on from its first source, until it is called off."""
+        for each in keeper._orders.transfers:
+            if each.address and (each.address in slow or len(slow) < slow_count):
+                slow.add(stuck.setdefault((keeper, each.name), each.address))
+        called_off.update(keeper._orders.called_off)
+        for name in keeper._orders.called_off:
+            stuck.pop((keeper, name), None)
+        own = ((name, address) for (whose, name), address in stuck.items() if whose is keeper)
+        return tuple(Fetching(name, address, 3.0, 1, 10**7, 1e4) for name, address in own)
+
+    def fail(*_):
+        raise FetchError("timed out")
+
+    slow, stuck, called_off = set(), {}, set()
+    with scene(machine_count=3, grace_s=10.0) as cluster:
+        cluster.world.run_for(3)
+        cluster.submit(qubit_count=20, depth=200)
+        cluster.until(lambda: cluster.run and cluster.run.phase == "active")
+        monkeypatch.setattr(Disk, "obtain", fail)
+        monkeypatch.setattr(FileKeeper, "fetches", fetches)
+        cluster.world.run_for(8)
+        assert called_off and len(cluster.leader().core.roster.backoff.details(Why.TRICKLES)) == 1
+        called_off.clear()
+        cluster.world.run_for(3)
+        assert not called_off

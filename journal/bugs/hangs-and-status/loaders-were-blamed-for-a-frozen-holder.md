@@ -10,4 +10,4 @@
 
 **Test.** `test_a_loader_that_waits_for_a_frozen_holder_is_not_blamed` in `tests/simulation/test_reasons.py`.
 
-**Cost.** None. The fetch is still not called off before it times out.
+**Cost.** None.

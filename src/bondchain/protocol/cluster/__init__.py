@@ -30,6 +30,7 @@
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other
     slowness.py      noticing a starved machine or a slow disk
+    slow_sources.py  leaving a holder whose bytes only trickle
 
 It may import placement/ and the files of protocol/.
 """

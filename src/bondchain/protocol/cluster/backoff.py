@@ -15,6 +15,7 @@ class Why(IntEnum):  # A plain Enum is hashed by Python code, for each machine a
     HUNG_DISK = auto()  # A machine on which a write does not return. Likewise, but only until it does.
     READ_HANGS = auto()  # One on which a read does not. Likewise, and its copies are made again on others.
     READ_WAITS = auto()  # A machine on which a read has been overdue for a moment. It is the last source.
+    TRICKLES = auto()  # One from which a fetch has got next to nothing. Likewise: see slow_sources.py.
     WRITE_WAITS = auto()  # A machine on which a write has been overdue for a moment. It gets no copies.
     LATE = auto()  # A machine that is late with other machines' files. It gets no copies.
     LEAVING = auto()  # A machine that has been given notice. It gets no copies either.

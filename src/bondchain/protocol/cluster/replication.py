@@ -19,6 +19,7 @@ from bondchain.protocol.cluster.racks import Ring, able_outside, share_a_rack, s
 from bondchain.protocol.cluster.room import DiskRoom
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import holder_of, saves_elsewhere
+from bondchain.protocol.cluster.slow_sources import note_trickle
 from bondchain.protocol.files import PARALLEL_TRANSFERS, CheckpointName, Transfer, folder_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest
 from bondchain.protocol.messages import Identity
@@ -88,6 +89,7 @@ class Replicator:
         roster, own = self._roster, self._roster.own_machine
         if roster.machines.has(machine, name):
             return
+        note_trickle(roster, machine, name)
         is_own_usable = machine != own and roster.machines.is_listed(own) and not roster.is_backed_off(own)
         is_at_hand = any(roster.machines.has_bytes_of(each, name) for each in (own, machine))
         could_relay = is_own_usable and not is_at_hand
@@ -279,6 +281,12 @@ class Replicator:
         """
         roster, own = self._roster, self._roster.own_machine
         sources = [each for each in sources if not roster.keeps_readers_waiting(each.machine)] or sources
+        quick = (
+            each
+            for each in sources
+            if each.machine == machine or not roster.backoff.holds(each.machine, Why.TRICKLES)
+        )
+        sources = list(quick) or sources
         machines = [source.machine for source in sources]
         if machine in machines:
             return sources[machines.index(machine)]

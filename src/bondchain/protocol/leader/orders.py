@@ -16,6 +16,7 @@ from bondchain.protocol.cluster.disks import fresh_mark_to_write, marks_to_write
 from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.saving_elsewhere import copied_files, saves_elsewhere
+from bondchain.protocol.cluster.slow_sources import to_call_off
 from bondchain.protocol.cluster.unneeded import is_of_dead_checkpoint
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, run_of
@@ -166,7 +167,8 @@ class Dispatcher:
             return ()
         unordered = sorted({each.name for each in fetches}.difference(each.name for each in transfers))
         ledger, tag = self._ledger, self._roster.tag
-        return tuple(name for name in unordered if is_of_dead_checkpoint(ledger, tag, name, keeper.machine))
+        dead = (name for name in unordered if is_of_dead_checkpoint(ledger, tag, name, keeper.machine))
+        return *dead, *to_call_off(self._roster, fetches, transfers)
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):
