@@ -127,6 +127,9 @@ def test_a_loader_that_waits_for_a_frozen_holder_is_not_blamed(monkeypatch):
         cluster.power_off(cluster.machines["m4"])
         status = cluster.until(lambda: "files" in (status := cluster.status()).reason and status, 12)
         assert list(status.unreachable) == ["n4"] and "from n4, which does not answer" in status.reason
+        monkeypatch.setattr(FileKeeper, "fetches", lambda _: ())  # It has timed out.
+        cluster.world.run_for(1)
+        assert list(cluster.status().unreachable) == ["n4"]
 
 
 @pytest.mark.parametrize("slow_count", [1, 2])

@@ -42,6 +42,7 @@ from bondchain.protocol.run.timeline import Timeline
 from bondchain.schemas.shards import Shard
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
+FETCHES_ANEW_WITHIN_S = 3.0  # From another holder, after a fetch has timed out.
 
 
 class Controller(ABC):
@@ -59,6 +60,7 @@ class Controller(ABC):
         self.stall: Stall | None = None
         self._stalled_since_s = 0.0
         self._restart_reason = "resumed"  # For the history, when the next attempt starts.
+        self._awaited_sources: dict[str, tuple[set[str], float]] = {}  # By loader: the silent ones, and when.
 
         self._granted = tuple(run.plan.layout.range_of) if run.plan else ()
         self._always_had = self._granted  # The nodes that the attempt could use in each of its layouts.
@@ -234,14 +236,18 @@ class Controller(ABC):
         return replace(missing, give_up=not any(map(machines.is_listing, machines)))
 
     def _silent_sources(self, loaders: set[str]) -> tuple[str, ...]:
-        """The silent nodes from which these fetch. Empty unless each of them waits for one."""
-        roster, sources = self._roster, set[str]()
+        """The silent nodes from which these fetch, or did just now. Empty unless each has waited for one."""
+        roster, now_s, sources = self._roster, self._roster.clock.now_s, set[str]()
         nodes = roster.nodes.items() if loaders else ()
         silent = {node.identity.files_address: name for name, node in nodes if not roster.responsive(name)}
         for who in roster.identities(loaders):
             keeper = roster.machines[who.machine].keeper
             fetches = roster.nodes[keeper.name].report.fetches if keeper else ()
-            if not (own := {silent[each.address] for each in fetches if each.address in silent}):
+            if own := {silent[each.address] for each in fetches if each.address in silent}:
+                self._awaited_sources[who.name] = own, now_s
+        for name in loaders:
+            own, seen_s = self._awaited_sources.get(name, (set(), now_s))
+            if not own or now_s - seen_s > FETCHES_ANEW_WITHIN_S:
                 return ()
             sources |= own
         return tuple(sorted(sources))
