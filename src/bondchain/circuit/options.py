@@ -28,7 +28,8 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     has_many_shots: bool = False  # If they are trajectories, their cuts are read in any order of the qubits.
     reads_only_means: bool = False  # And samples. See `Request.reads_only_means`.
     as_written: bool = False  # The reader must keep every barrier, and fuse nothing.
-    notes_turns: bool | UnsetType = UNSET  # A tolerance needs `Header.turns`.
+    notes_turns: bool | UnsetType = UNSET  # A tolerance needs `Header.turns`,
+    notes_pair_turns: bool | UnsetType = UNSET  # and any ladder `Header.pair_turns`.
     cone_of: Request | None = None  # Keep only the light cone of what this reads. See light_cone.py.
     start: StartOutline | None = None  # If the run starts from a saved state.
     bra: StartOutline | None = None  # With no start state, the qubits stay in the order of this one.
@@ -52,6 +53,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             keep_order=request.needs_given_order or others.get("bra") is not None,
             reads_cuts=request.needs_given_order and not request.keep_order,
             reads_entanglement=bool(request.entropies or request.spectra) or UNSET,
+            notes_pair_turns=request.probes or UNSET,
             names_a_shot=names_a_shot or request.trajectory != 0,
             has_many_shots=request.shots > 1,
             reads_only_means=request.reads_only_means,
@@ -63,9 +65,13 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
 
     def for_ladder(self, ladder: Ladder | None, first_cap: int | None = None) -> Self:
         """Its rungs have several caps. But if its job began with one, it must get that job's program."""
-        return (
-            replace(self, max_bond=first_cap, notes_turns=bool(ladder.tolerance) or UNSET) if ladder else self
+        if not ladder:
+            return self
+        notes_turns, notes_pair_turns = (
+            bool(ladder.tolerance) or UNSET,
+            not first_cap or self.notes_pair_turns,
         )
+        return replace(self, max_bond=first_cap, notes_turns=notes_turns, notes_pair_turns=notes_pair_turns)
 
     def with_opening_noted(self, wiring: Wiring, opens_with_barrier: bool) -> Wiring:
         """That matters only to a series at barriers that may follow another."""

@@ -13,9 +13,9 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from zlib import crc32
 
 from msgspec import msgpack
+from xxhash import xxh3_64
 
 from bondchain.errors import BadInput
 from bondchain.protocol import migration
@@ -23,6 +23,7 @@ from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.ledger import Changes, Ledger, id_in, job_key, run_key, saved_key
 from bondchain.protocol.names import job_number
 from bondchain.runtime.store.backup import new_backup_file, write_backup
+from bondchain.runtime.store.reserve import Reserve
 from bondchain.runtime.store.store import (
     CENSUS_KEY,
     DamagedValue,
@@ -101,15 +102,32 @@ class LedgerCache:
         self._migration = {}
 
     def _back_up(self, folder: Path) -> None:
-        """The name follows from the changes, so a leader that tries again finds the one that it has made."""
-        name = f"before-upgrade-{crc32(msgpack.encode(self._migration, order='sorted')):08x}.backup"
+        """The name follows from all that the store has, so a leader that tries again finds its backup."""
+        digest = xxh3_64()
+        with self._store.snapshot() as snapshot:
+            for entry in snapshot.entries:
+                digest.update(msgpack.encode(entry))
         try:
-            if not (path := folder / name).exists():
-                with new_backup_file(path) as file, self._store.snapshot() as snapshot:
-                    write_backup(file, snapshot, folder)
+            if (path := folder / f"before-upgrade-{digest.hexdigest()}.backup").exists():
+                path.touch()  # Whoever switches back takes the newest.
+            else:
+                self._write_backup(path)
         except (BadInput, OSError) as error:
             raise StoreError(f"the store is not upgraded until it has a backup: {error}") from None
         log.info("upgrading the store. Its backup is %s", path)
+
+    def _write_backup(self, path: Path) -> None:
+        """On a full disk it may use the reserve, as nothing can be deleted until there is a leader."""
+
+        def write() -> None:
+            with new_backup_file(path) as file, self._store.snapshot() as snapshot:
+                write_backup(file, snapshot, path.parent)
+
+        try:
+            write()
+        except (BadInput, StoreError):
+            with Reserve(path.parent / "store.sqlite").lent():
+                write()
 
     def check_is_not_newer(self) -> None:
         """Raises StoreError. Ask on any thread, before taking the lease, which changes the store too."""
