@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from bondchain.protocol.groups import Carrier
+from bondchain.protocol.groups import CARGO_LANES, Carrier
 from bondchain.protocol.messages import Envelope
 from bondchain.readout.request import Request
 from bondchain.schemas.link_speed import LinkSpeed
@@ -217,3 +217,17 @@ def test_a_link_between_members_that_carries_no_cargo_is_named_and_left(monkeypa
         cluster.until(lambda: reasons.add(cluster.status().reason) or cluster.run.attempt > 1, within_s=40)
         assert {f"{one} is cut off from {other}" for one, other in permutations(pair)} & reasons
         cluster.until(lambda: cluster.run.phase == "done", within_s=600)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waits for cargoes that do arrive are not told")
+def test_a_member_whose_cargoes_crawl_is_named_or_left(monkeypatch):
+    def send(network, source, address, message):
+        is_slow = isinstance(message, Envelope) and message.lane in CARGO_LANES and message.sender in slow
+        cluster.world.after(GATE_S * is_slow, real_send, network, source, address, message)
+
+    real_send, slow = Network.send, set()
+    with narrow_run(grace_s=10.0) as cluster:
+        slow.add(member_at_work(cluster).name)
+        monkeypatch.setattr(Network, "send", send)
+        cluster.world.run_for(40)
+        assert cluster.status().warnings or slow.isdisjoint(cluster.run.plan.layout.range_of)

@@ -149,10 +149,11 @@ class RunController(Controller):
             self._useful_threads, self._sized_s = self.balancer.useful_threads(chain), now_s
             self._prepare_for_notice(self._roster.as_workers(sorted(self._has_now)), chain.footprint)
         members = self._roster.identities(run.plan.layout.members if run.plan else ())
-        chain = self.progress.chain()
-        is_reading, needed = run.plan is not None and self.balancer.is_reading(chain), frozenset[str]()
-        if run.plan and members:
-            needed = needed_nodes(chain, run.plan.layout, min(each.memory_bytes for each in members))
+        is_reading, needed = False, frozenset[str]()
+        if run.plan:
+            is_reading = self.balancer.is_reading(chain := self.progress.chain())
+            node_bytes = min((each.memory_bytes for each in members), default=0)
+            needed = needed_nodes(chain, run.plan.layout, node_bytes) if members else needed
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
             state_bytes_bound=self._state_bytes_bound,
