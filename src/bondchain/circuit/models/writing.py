@@ -8,8 +8,10 @@ from typing import IO, Any
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit.models.model import Ramps, SpinModel
+from bondchain.circuit.models.bond_terms import groups_of
+from bondchain.circuit.models.model import Ramps, SpinModel, check_fits_header
 from bondchain.circuit.models.splitting import as_circuit
+from bondchain.circuit.models.step_error import step_distance
 from bondchain.circuit.operations import RoutedGates
 from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.refusals import Refusal
@@ -34,19 +36,23 @@ def write_model(
     facts: dict[str, Any] = {"times": model.times, "step": model.step}
     if model.cools:
         options, facts["cooled"] = replace(options, cools=True, weaves=False), tuple(model.parts[0])
-        model = replace(
-            model, parts=[[term for term in part if term[1]] for part in model.parts], longer=None
-        )
+        model, facts["start_compiler_error"] = replace(model, longer=None), 0.0  # Cooling takes that out.
+        check_fits_header(model.parts[0])
         if _may_fuse_steps(model):  # One gate for all steps would leave nothing of most states.
             facts["read_barriers"] = [at // 2 for at in model.ramps.readings[:-1]]
             all_pairs = list(range(0, len(model.ramps.lengths) + 1, 2))
             model = replace(model, ramps=replace(model.ramps, readings=all_pairs))
+    groups = groups_of(model.parts)
+    if not model.cools and (len(groups) > 1 or len(model.parts) > 1):  # Otherwise any step is exact.
+        facts["step_distance"] = step_distance(model)
     if not model.longer:
-        return compile_gates(as_circuit(model, model.ramps), file, options, **facts)
+        return compile_gates(as_circuit(model, groups, model.ramps), file, options, **facts)
 
     def compiled(ramps: Ramps, options: CompileOptions) -> tuple[Header, bytes]:
         with io.BytesIO() as own:
-            return compile_gates(as_circuit(model, ramps), own, options, **facts).header, own.getvalue()
+            return compile_gates(
+                as_circuit(model, groups, ramps), own, options, **facts
+            ).header, own.getvalue()
 
     (header, first), (longer, second) = (compiled(each, options) for each in (model.ramps, model.longer))
     if _frame_of(header) != _frame_of(longer):
