@@ -84,15 +84,14 @@ def repeated(step, count, bits):
 @open_bug("with two rungs it has only the estimates of a ladder")
 def test_a_climb_that_ends_at_its_second_rung_has_estimates_near_its_errors():
     """An excitation goes from qubit 2 to the resonant qubit 6, over a detuned bus."""
-    fields, step = np.random.default_rng(5).uniform(0.4, 1.8, 8), QuantumCircuit(8)
-    fields[[2, 6]] = 0
+    fields, step = [1.24, 1.48, 0, 1.68, 1.6, 1.68, 0, 1.02], QuantumCircuit(8)
     for left in 0, 2, 4, 6, 1, 3, 5:
-        step.append(XXPlusYYGate(0.12), [left, left + 1])
+        step.append(XXPlusYYGate(0.136), [left, left + 1])
     for qubit, field in enumerate(fields):
         step.rz(field, qubit)
-    circuit, state = repeated(step, 300, "00100000")
-    options = {"tolerance": 0.05, "trust": "estimate", "start_bits": "00100000", "progress": False}
-    result = bondchain.run(circuit, observables="X2 X6", **options)
+    circuit, state = repeated(step, 300, "00110001")
+    options = {"tolerance": 0.05, "trust": "estimate", "start_bits": "00110001", "progress": False}
+    result = bondchain.run(circuit, observables=["X2 X6", "X2 Y6"], **options)
     assert abs(result.values[0] - mean(state, "XX", [2, 6])) <= 3 * result.estimated_errors[0]
 
 
