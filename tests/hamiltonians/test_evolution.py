@@ -165,7 +165,7 @@ def test_a_circuit_does_not_join_the_series_of_an_evolution():
         ({"hamiltonian": "S+0 S-1"}, "not Hermitian"),
         ({"hamiltonian": SparsePauliOp("IIIIXY", 1j)}, "not Hermitian"),
         ({"hamiltonian": [("X0", lambda t: np.exp(1j * t))]}, "not Hermitian"),
-        ({"hamiltonian": [("X0", lambda t: math.nan if t > 1.5 else 1)]}, "at the time 1.5.*: it gives nan"),
+        ({"hamiltonian": [("X0", lambda t: math.nan if t > 1.5 else 1)]}, "time 1.5(0.*)?: it gives nan"),
         ({"hamiltonian": [("X0", lambda t: 1 / t)]}, "fails at the time 0"),
         ({"hamiltonian": [("X0", lambda t: None)]}, "gives None"),
         ({"hamiltonian": [("X0", lambda t: hash(t) % 7)]}, "not smooth"),

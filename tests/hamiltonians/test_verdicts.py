@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit
 from scipy.interpolate import interp1d
+from scipy.special import spherical_jn
 
 import bondchain
 from bondchain import BadInput
@@ -14,7 +15,11 @@ from bondchain.circuit.compiler import write_compiled
 from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.circuit.options import CompileOptions
 from bondchain.hamiltonians import evolution
+from bondchain.hamiltonians.cooling_steps import parts_for
 from bondchain.hamiltonians.files import read_hamiltonian
+from bondchain.hamiltonians.landmarks import landmarks_of
+from bondchain.hamiltonians.steps import LEAST_SAMPLES
+from bondchain.hamiltonians.terms import Hamiltonian
 from tests.hamiltonians import exact
 from tests.hamiltonians.verdicts import check_chain_verdict, check_evolve_verdict, check_ground_verdict
 
@@ -181,7 +186,7 @@ def test_a_pulse_between_all_samples_is_found_by_its_numbers(pulse):
 
 @pytest.mark.xfail(strict=True, reason="its time is neither noted nor held")
 def test_a_pulse_that_hides_its_time_is_found():
-    result = evolve(("X0", lambda t: HEIGHT * (20 < math.sqrt(t) < math.sqrt(400 + WIDTH))), 1000)
+    result = evolve(("X0", lambda t: HEIGHT * (20.1 < math.sqrt(t) < 20.1 + WIDTH / 40.2)), 1000)
     assert result.values[0] == pytest.approx(-1, abs=1e-6)
 
 
@@ -235,3 +240,72 @@ def test_models_that_are_too_large_are_refused_by_name(tmp_path, monkeypatch):
     refused("big: .* overflow", 9.9e99, 20_000, False)
     monkeypatch.setattr("bondchain.circuit.models.model.MOST_COOLED_BYTES", 2**16)
     refused("big: .* 20,000 terms take over", 1e-3, 2, True)
+
+
+@pytest.mark.parametrize(
+    "pulse",
+    [
+        lambda t: HEIGHT * math.isclose(t, 400, rel_tol=0, abs_tol=WIDTH / 2),
+        lambda t: HEIGHT / 40 * (divmod(t, 25)[1] < WIDTH),
+        lambda t: HEIGHT / 40 * (np.fmod(t, 25) < WIDTH),
+        lambda t: HEIGHT / 40 * (t - 25 * (t // 25) < WIDTH),
+        lambda t: HEIGHT / 40 * (t - 25 * np.floor(t / 25) < WIDTH),
+        lambda t: HEIGHT / 40 * (abs(t - 25 * round(t / 25)) < WIDTH / 2),
+        lambda t: HEIGHT / 40 * (abs(t - 25 * np.round(t / 25)) < WIDTH / 2),
+        lambda t: 50 * math.pi * (int(t * 100) + 0.5 == 40_007.5),
+    ],
+)
+def test_a_pulse_is_found_by_whole_numbers(pulse):
+    assert evolve(("X0", pulse), 1000).values[0] == pytest.approx(-1, abs=1e-6)
+
+
+def test_every_pulse_of_a_long_train_has_its_landmarks():
+    marks = landmarks_of(lambda t: (t + 0.3) % 1 < 1e-5, 10_000, LEAST_SAMPLES)
+    assert np.count_nonzero(abs(marks % 1 - 0.7) < 1e-7) == 10_000
+
+
+@pytest.mark.xfail(strict=True, reason="compiled code works out its times")
+def test_a_train_behind_fmod_is_found():
+    result = evolve(("X0", lambda t: HEIGHT / 10 * (math.fmod(t, 100) < WIDTH)), 1000)
+    assert result.values[0] == pytest.approx(-1, abs=1e-6)
+
+
+@pytest.mark.parametrize(
+    "rate, formula, sound",
+    [
+        (0.3, lambda x: (1 - math.cos(x)) / x**2, lambda x: np.sinc(x / 2 / np.pi) ** 2 / 2),
+        (0.3, lambda x: (math.sin(x) - x * math.cos(x)) / x**3, lambda x: spherical_jn(1, abs(x)) / abs(x)),
+        (1e-4, lambda x: x / (math.exp(x) - 1), lambda x: x / math.expm1(x)),
+    ],
+)
+def test_the_rounding_of_a_formula_that_cancels_is_no_pulse(rate, formula, sound):
+    result = evolve(["Z0", ("X0", lambda t: formula(rate * (t - 5)))], 9.7)
+    z, x = (exact.operator([(letter, [0], 1)], 1) for letter in "ZX")
+    true = exact.evolved(z, [(x, lambda t: sound(rate * (t - 5)))], exact.vector_of_bits("0"), [9.7])
+    assert result.values == pytest.approx(exact.means([z], true)[0], abs=1e-5)
+
+
+def test_a_faint_and_narrow_pulse_is_no_rounding():
+    result = evolve(("X0", lambda t: 5 * math.exp(-(((t - 4.3) / 1e-6) ** 2))), 10, observables="Y0")
+    assert result.values[0] == pytest.approx(-1e-5 * math.pi**0.5, rel=1e-3)
+
+
+def test_the_first_mixing_has_the_terms_in_their_order():
+    """Their sum is then rounded as in earlier releases, whose folders find their jobs."""
+    terms = Hamiltonian.of([f"0.3 {p}{at} {p}{at + k}" for at in range(4) for k in (1, 2) for p in "XY"])
+    own, flips, _ = parts_for(terms.parts[0], 6, 0)
+    assert [string for _, string in flips] == [string for _, string in own]
+
+
+def cool_dimers(count, weak, cap):
+    chain = [f"{weak if at % 2 else 1} {p}{at} {p}{at + 1}" for at in range(count - 1) for p in "XYZ"]
+    return bondchain.ground_state(chain, cap, "01" * (count // 2), progress=False)
+
+
+def test_a_second_start_goes_on_until_its_excitations_meet():
+    assert cool_dimers(100, 0.4, 16).converged
+
+
+@pytest.mark.xfail(strict=True, reason="the cap pins the excitations of each further start")
+def test_nearly_separate_dimers_converge_at_a_tight_cap():
+    assert cool_dimers(12, 1e-3, 2).converged

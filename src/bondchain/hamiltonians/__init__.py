@@ -3,6 +3,7 @@
     evolution.py      real time
     steps.py          where its steps fall, and the ramps of each
     landmarks.py      the times at which a drive does something
+    cancellation.py   a drive that is only rounding at one of those
     ground.py         imaginary time, from two starts or more
     cooling_steps.py  the steps of one of its jobs
     sector.py         the bit strings that a start leads to

@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from bondchain.circuit.models.flips import by_flips
+from bondchain.circuit.models.flips import by_flips, flipped_by
 from bondchain.circuit.models.model import Ramps
 from bondchain.hamiltonians.steps import FOURTH_ORDER, SECOND_ORDER
 from bondchain.mps.tensor import Array
@@ -38,10 +38,9 @@ def parts_for(terms: PauliSum, qubit_count: int, attempt: int) -> list[PauliSum]
     `attempt` counts the starts before this one. Those after the first have all flips equally strong, so that
     no weak bond holds anything back. The second has the opposite fields, so that it leans the other way.
     """
-    scale, flips = energy_scale(terms) or 1.0, PauliSum()
-    for own in by_flips(terms).values():
-        size = sum(abs(weight) for weight, _ in own) if attempt else 1.0
-        flips += [(weight / size, string) for weight, string in own]
+    scale, sums = energy_scale(terms) or 1.0, by_flips(terms)
+    sizes = {key: sum(abs(weight) for weight, _ in own) if attempt else 1.0 for key, own in sums.items()}
+    flips = [(weight / sizes[key], string) for weight, string in terms if (key := flipped_by(string))]
     shares = np.random.PCG64(attempt // 2).random_raw(qubit_count) / 2**63 - 1  # The same on every machine.
     weights, own_scale = (FIELD_SHARE * scale * (-1) ** attempt * shares).tolist(), energy_scale(flips)
     fields: PauliSum = [(weight, ((qubit, "Z"),)) for qubit, weight in enumerate(weights)]

@@ -50,6 +50,8 @@ STIRRING_PER_QUBIT, LEAST_STIRRING = 0.75, 2  # In steps. Each carries a particl
 SAME_STATE, OTHER_STATE = 1e-5, 1e-2
 # A little more will do if its energy shows a level so far up, in inverse cooling times, that it would decay.
 NEARLY_SAME_STATE, CLEAR_GAP = 1e-4, 3
+# A higher start is still on its way if it has so many times the best one's variance, or the steps' own.
+RESTLESS, VARIANCE_OF_STEPS = 100, 1e-10
 _CLOSE_LEVELS = (
     "Not converged: two starts led to this energy, but to different states. The lowest level is degenerate, "
     "or the gap is tiny beside the largest weight. Split the levels by a field, or cool for longer."
@@ -164,7 +166,7 @@ class _Search:
                 return self._with_verdict(_CLOSE_LEVELS)
             if excess < 0:
                 self._best = other
-            if other.doubts.fall or not self._best.has_settled:
+            if other.doubts.fall or self._is_restless(other) or not self._best.has_settled:
                 break
         return self._with_verdict(_NOT_FOUND_AGAIN) if self._best.has_settled else self._best.result
 
@@ -210,7 +212,7 @@ class _Search:
             of_the_cap = (_variance(best) + _variance(other)) / self._scale**2
             if infidelity <= (NEARLY_SAME_STATE if is_decaying else SAME_STATE) + of_the_cap:
                 return best.has_settled
-            if not other.should_go_on:
+            if not (other.should_go_on or (other.plans and self._is_restless(other))):
                 is_hopeful = infidelity < min(OTHER_STATE, before / 2)
                 if not (is_hopeful and (best.plans or other.plans)):
                     break
@@ -220,6 +222,11 @@ class _Search:
             if other.plans:
                 yield from self._cool(other)
         return False
+
+    def _is_restless(self, other: _Start) -> bool:
+        """Above a gap, the energy stands nearly still until two excitations meet. The variance shows them."""
+        least = max(_variance(self._best), VARIANCE_OF_STEPS * self._scale**2 * self._qubit_count)
+        return self._excess_of(other) > 0 and _variance(other) > RESTLESS * least
 
     def _excess_of(self, other: _Start) -> float:
         """Of its energy over the best. 0 if they cannot be told apart."""

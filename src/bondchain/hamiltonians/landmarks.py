@@ -10,6 +10,7 @@ These *landmarks* only add samples. A pulse at a time that is neither noted nor 
 import gc
 import math
 import operator
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
@@ -22,15 +23,21 @@ from bondchain.hamiltonians.terms import Drive
 from bondchain.mps.tensor import Array
 
 FIRST_CALLS = 16  # At even times. Another follows just after each landmark, where a new branch may begin.
+# The time has so many stretches, each with so many calls at most. That is enough for any train of pulses
+# that the steps could follow, and soon ends a search that finds ever more in one place.
+STRETCHES, MOST_CALLS = 2**10, 2**8
 DEEPEST, MOST_PARTS, MOST_HELD = 4, 32, 2**14  # A function's variable may be an object, which has a table.
 
 
 def landmarks_of(drive: Drive, end: float, most: int) -> Array:
-    """Those between 0 and `end`, ascending. It takes at most so many calls, and held numbers."""
+    """Those between 0 and `end`, ascending. It takes at most so many held numbers."""
     grain, found = 256 * math.ulp(end), dict[int, float]()
     pending = [end * at / FIRST_CALLS for at in range(FIRST_CALLS)]
-    held = list(islice(_held_by(drive, DEEPEST), most))
-    for time in islice(pending, most):
+    held, calls = list(islice(_held_by(drive, DEEPEST), most)), Counter[int]()
+    for time in pending:
+        calls[stretch := int(time / (end or 1) * STRETCHES)] += 1
+        if calls[stretch] > MOST_CALLS:
+            continue
         noted, held = held, []
         with suppress(Exception), np.errstate(all="ignore"):
             drive(_WatchedTime(time, 1.0, time, noted))
@@ -42,12 +49,12 @@ def landmarks_of(drive: Drive, end: float, most: int) -> Array:
 
 
 def _held_by(thing: Any, depth: int) -> Iterator[float]:
-    """The floats among a function's constants and variables, or an object's. No code of theirs is run."""
+    """The numbers among a function's constants and variables, or an object's. No code of theirs is run."""
     parts: Iterable[Any] = ()
-    if isinstance(thing, float):
+    if isinstance(thing, float) or (type(thing) is int and abs(thing) < 2**64):
         yield float(thing)
-    elif type(thing) is np.ndarray and thing.dtype == float:
-        yield from thing.flat[:MOST_HELD].tolist()
+    elif type(thing) is np.ndarray and thing.dtype.kind in "fi":
+        yield from thing.flat[:MOST_HELD].astype(float).tolist()
     elif isinstance(thing, FunctionType):
         named = map(thing.__globals__.get, thing.__code__.co_names)
         parts = thing.__code__.co_consts, thing.__defaults__, *(thing.__closure__ or ()), *named
@@ -81,6 +88,17 @@ def _comparison(apply: Callable[..., Any]) -> Any:
     return method
 
 
+def _staircase(apply: Callable[..., Any], edge: float = 0.0) -> Any:
+    """It jumps where its argument is `edge` above a whole number."""
+
+    def method(self: "_WatchedTime", *digits: Any) -> Any:
+        if not digits:
+            _ = (self - edge if edge else self) % 1.0
+        return apply(float(self), *digits)
+
+    return method
+
+
 def _product_slope(a: float, b: float, of_a: float, of_b: float) -> float:
     """0 unless it is linear in time."""
     return 0.0 if of_a and of_b else a * of_b + b * of_a
@@ -110,6 +128,9 @@ class _WatchedTime(float):
     __mul__ = __rmul__ = _arithmetic(operator.mul, _product_slope)
     __truediv__ = _arithmetic(operator.truediv, lambda a, b, of_a, of_b: 0.0 if of_b else of_a / b)
     __lt__, __le__, __gt__, __ge__ = map(_comparison, (operator.lt, operator.le, operator.gt, operator.ge))
+    __floor__, __ceil__ = _staircase(math.floor), _staircase(math.ceil)
+    __trunc__ = __int__ = _staircase(math.trunc)
+    __round__ = _staircase(round, 0.5)
 
     def __neg__(self) -> float:
         return self.becoming(-float(self), -self.slope)
@@ -122,19 +143,27 @@ class _WatchedTime(float):
         _ = rest - period
         return rest
 
+    def __divmod__(self, period: float) -> tuple[float, float]:
+        return float(self) // period, self % period
+
+    def __floordiv__(self, period: float) -> float:
+        return divmod(self, period)[0]
+
     def __array_ufunc__(self, function: Any, method: str, *operands: Any, **options: Any) -> Any:
         """NumPy's arithmetic on two numbers is watched as Python's is. With an array, each entry is met."""
         if (apply := _UFUNCS.get(function)) and method == "__call__" and not options:
             if not any(map(np.ndim, operands)):
                 own = apply(*(each if isinstance(each, _WatchedTime) else float(each) for each in operands))
                 return np.bool_(own) if isinstance(own, bool) else own
-            if function not in (np.multiply, np.divide, np.remainder):
+            if function not in (np.multiply, np.divide, np.remainder, np.fmod, np.floor_divide):
                 other = operands[operands[0] is self]
                 self._meet(np.negative(other) if function is np.add else other)
         return getattr(function, method)(*map(_plain, operands), **options)
 
     def __array_function__(self, function: Any, types: Any, operands: Any, options: Any) -> Any:
-        if function in (np.interp, np.digitize, np.searchsorted):
+        if function is np.round and len(operands) == 1 and not options:
+            return np.rint(self)
+        if function in (np.interp, np.digitize, np.searchsorted) and len(operands) > 1:
             self._meet(operands[function is not np.searchsorted])
         return function(*map(_plain, operands), **{name: _plain(each) for name, each in options.items()})
 
@@ -155,6 +184,11 @@ _UFUNCS: dict[Any, Callable[..., Any]] = {
     np.multiply: operator.mul,
     np.divide: operator.truediv,
     np.remainder: operator.mod,
+    np.fmod: lambda a, b: a % abs(b) if float(a) >= 0 else -(-a % abs(b)),
+    np.floor_divide: operator.floordiv,
+    np.floor: lambda a: np.float64(math.floor(a)),
+    np.ceil: lambda a: np.float64(math.ceil(a)),
+    np.rint: lambda a: np.float64(round(a)),
     np.absolute: operator.abs,
     np.less: operator.lt,
     np.less_equal: operator.le,

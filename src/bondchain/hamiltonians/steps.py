@@ -7,6 +7,7 @@ further, so that its *angle* (circuit/models/step_error.py) is no larger there t
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -16,6 +17,7 @@ from numpy.polynomial.legendre import leggauss
 from bondchain.circuit.models.model import Ramps
 from bondchain.circuit.models.step_error import Rates
 from bondchain.errors import BadInput
+from bondchain.hamiltonians.cancellation import reach_of_rounding, read_at_or_after
 from bondchain.hamiltonians.landmarks import landmarks_of
 from bondchain.hamiltonians.terms import Hamiltonian, values_of
 from bondchain.mps.tensor import Array
@@ -181,6 +183,17 @@ class Stepper:
         times, numbers, marked = self._marks[:, slice(*np.searchsorted(self._marks[0], [low, high]))]
         parts = numbers.astype(int)
         of_marks = abs((fitted(times) * coefficients.T[parts]).sum(axis=1) - marked) / sizes[parts]
+
+        def errors_of(part: int, times: Array) -> Array:
+            own = values_of(self._hamiltonian.drives[part - 1], self._sizes[part], times.tolist())
+            return np.asarray((own - fitted(times) @ coefficients[:, part]) / sizes[part])
+
+        while of_marks.max(initial=0) > MISSED:
+            mark, part = times[of_marks.argmax()], parts[of_marks.argmax()]
+            room, weight = max(high - mark, low - mark, key=abs), sizes[part] * self._rates.of_each_part[part]
+            if not (reach := reach_of_rounding(partial(errors_of, part), mark, room, weight, MISSED)):
+                break
+            of_marks[(parts == part) & (abs(times - mark) <= reach)] = 0
         misses, times = np.append(of_samples, of_marks), np.append(self._sampled[own], times)
         return float(times[misses.argmax()]) if np.any(misses > MISSED) else None
 
@@ -190,7 +203,7 @@ class Stepper:
         for part, drive in enumerate(self._hamiltonian.drives, 1):
             marks = landmarks_of(drive, end, most) + 64 * math.ulp(end)  # Right at one, it may be 0 / 0.
             times = np.append(marks, (marks[1:] + marks[:-1]) / 2)
-            values = values_of(drive, self._sizes[part], times.tolist())
+            times, values = read_at_or_after(drive, self._sizes[part], times, end)
             self._sizes[part] = abs(values).max(initial=self._sizes[part])
             found.append(np.array([times, np.full(len(times), part), values]))
         marks = np.hstack(found)
