@@ -1,16 +1,20 @@
 """The leader's side of groups. The real balancer chooses, for tiny gates that it takes for large ones."""
 
 from contextlib import ExitStack, contextmanager
+from itertools import permutations
 from unittest.mock import patch
 
 import pytest
 
+from bondchain.protocol.groups import CARGO_LANES, Carrier
+from bondchain.protocol.messages import Envelope
 from bondchain.readout.request import Request
 from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.members import members_at, shares_in
 from tests.simulation.harm.poison import Poison
 from tests.simulation.harness.groups import small_groups
+from tests.simulation.harness.network import Network
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
@@ -187,3 +191,43 @@ def test_a_run_that_fails_twice_at_a_gate_has_no_members_and_its_nodes_are_membe
         cluster.until(lambda: runs["r1"].plan and runs["r1"].plan.layout.members)
         cluster.until(lambda: all(run.phase == "done" for run in runs.values()), within_s=600)
         finish(cluster, lambda: bob.is_content)
+
+
+def test_a_member_that_never_loads_is_let_go_once_the_layout_drops_it():
+    with narrow_run() as cluster:
+        name = min(cluster.processes.keys() & {"n3", "n4", "n5"} - cluster.run.plan.participants.keys())
+        cluster.machine_of[name].volume.full = True
+        cluster.until(lambda: name in cluster.run.plan.participants)
+        cluster.until(lambda: name not in cluster.run.plan.layout.range_of)
+        cluster.until(lambda: name not in cluster.run.plan.participants, within_s=10)
+        assert cluster.run.attempt == 1
+
+
+def test_a_link_between_members_that_carries_no_cargo_is_named_and_left(monkeypatch):
+    def send(network, source, address, message):
+        is_cargo = isinstance(message, Envelope) and isinstance(message.packet.payload, Carrier)
+        if not (is_cargo and {message.sender, message.receiver} == pair):
+            real_send(network, source, address, message)
+
+    real_send, pair, reasons = Network.send, set(), set()
+    monkeypatch.setattr(Network, "send", send)
+    with narrow_run(depth=12, grace_s=10.0) as cluster:
+        member = member_at_work(cluster)
+        pair |= {member.name, cluster.run.plan.layout.range_of[member.name].node}
+        cluster.until(lambda: reasons.add(cluster.status().reason) or cluster.run.attempt > 1, within_s=40)
+        assert {f"{one} is cut off from {other}" for one, other in permutations(pair)} & reasons
+        cluster.until(lambda: cluster.run.phase == "done", within_s=600)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waits for cargoes that do arrive are not told")
+def test_a_member_whose_cargoes_crawl_is_named_or_left(monkeypatch):
+    def send(network, source, address, message):
+        is_slow = isinstance(message, Envelope) and message.lane in CARGO_LANES and message.sender in slow
+        cluster.world.after(GATE_S * is_slow, real_send, network, source, address, message)
+
+    real_send, slow = Network.send, set()
+    with narrow_run(grace_s=10.0) as cluster:
+        slow.add(member_at_work(cluster).name)
+        monkeypatch.setattr(Network, "send", send)
+        cluster.world.run_for(40)
+        assert cluster.status().warnings or slow.isdisjoint(cluster.run.plan.layout.range_of)
