@@ -16,6 +16,7 @@ TO_BARS, TO_ESTIMATE = ({"event": "extended", "trust": trust} for trust in ("bar
 CANCELLED, WHY = {"event": "extension_cancelled"}, "its extension was cancelled"
 TIGHT, DONE = Ladder((64,), 1e-9), {"event": "done"}
 TO_TIGHT, TO_LOOSER = (TO_BARS | {"caps": [64], "tolerance": each} for each in (1e-9, 1e-3))
+FROM_TIGHT, FROM_LOOSEST = ({"before": {"tolerance": each}} for each in (1e-9, 0.1))
 
 
 def outcome(awaited, finished, reason, events):
@@ -37,6 +38,7 @@ def outcome(awaited, finished, reason, events):
         (BY_BARS, Ladder((128,), 1e-3, "estimate"), "", [TO_BARS, CANCELLED, TO_ESTIMATE]),
         (TIGHT, BY_BARS, WHY, [DONE, TO_TIGHT, TO_LOOSER, CANCELLED, DONE]),
         (TIGHT, BY_BARS, "", [DONE, TO_TIGHT, CANCELLED, DONE, TO_LOOSER, DONE]),
+        (TIGHT, BY_BARS, "", [TO_LOOSER | FROM_LOOSEST, DONE]),  # A restored store has forgotten the wish.
     ],
 )
 def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
@@ -52,6 +54,7 @@ def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
         (BY_BARS, BY_ESTIMATE, "", [TO_BARS, CANCELLED, TO_BARS, TO_ESTIMATE]),
         (BY_BARS, BY_ESTIMATE, WHY, [TO_ESTIMATE, DONE, TO_ESTIMATE, CANCELLED, DONE]),
         (TIGHT, BY_BARS, "", [TO_LOOSER, DONE]),
+        (TIGHT, BY_BARS, "", [TO_LOOSER | FROM_TIGHT, DONE]),
         (TIGHT, BY_BARS, "", [DONE, TO_TIGHT, TO_LOOSER, DONE]),
         (
             Ladder((2, 4)),

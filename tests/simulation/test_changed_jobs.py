@@ -1,17 +1,21 @@
 """What follows from a change of a job, at moments that the drawn lives of test_lives.py do not reach."""
 
 import io
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from bondchain.errors import BadInput
+from bondchain.client import Client
+from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.program import PAIR_MAGIC, Program
 from bondchain.protocol.drafts import draft_job
 from bondchain.protocol.leader import call_log
 from bondchain.protocol.leader.commands import Delete, Retune, Ticket, carry_out
 from bondchain.protocol.leader.shot_count import add_shots
+from bondchain.protocol.ledger import history_key
+from bondchain.protocol.run.arithmetic import move_to
 from bondchain.readout.request import Request
 from bondchain.results.ladder import LONGER_STEP, Ladder, truncation_of_rung
 from bondchain.schemas.answers import BEGIN_ANEW
@@ -81,6 +85,44 @@ def test_an_extension_that_ends_while_a_batch_is_lost_makes_that_again(shots, st
     cluster.until(lambda: cluster.saved.given_up.batches, within_s=900)
     assert shots.say(stop) == ["r1"]
     assert shots.end().state_digest == mean_of(range(16)).state_digest
+
+
+@pytest.mark.parametrize("stop", [ACCEPT, CANCEL])
+def test_shots_are_bound_to_their_own_arithmetic_again_if_their_extension_adds_nothing(shots, stop):
+    def assembled(ledger):
+        return Assembly(ledger, "r1").result(lambda name: io.BytesIO(shots.cluster.written[content_of(name)]))
+
+    bound_to, before = shots.job.arithmetic, assembled(shots.ledger)
+    shots.say(more_shots(shots), SUSPEND)
+    ledger = copy_of(shots.ledger)
+    move_to(draft := draft_job(ledger, "r1", 0.0), "another")
+    ledger.apply(draft.changes(ledger))
+    ledger.apply(carry_out(stop, ledger, 0.0, bool)[0])
+    assert (ledger.job("r1").phase, ledger.job("r1").arithmetic) == ("done", bound_to)
+    assert (assembled(ledger).arithmetic, assembled(ledger).arithmetic_changes) == (before.arithmetic, ())
+
+
+@pytest.mark.parametrize("kind", ["shots", "caps"])
+def test_a_waiter_does_not_take_an_earlier_extension_for_the_end_of_one_that_is_forgotten(request, kind):
+    """As after the store is restored from a backup that was made between the two."""
+    life = request.getfixturevalue("shots" if kind == "shots" else "plain")
+    life.end()
+    ledger, leader = copy_of(life.ledger), life.cluster.leader()
+    earlier = more_shots(life) if kind == "shots" else life.submission(Ladder((2, 4)))
+    changes = carry_out(earlier(leader), ledger, 0.0, bool)[0]
+    told = [line for key, line in changes.items() if key == history_key("r1", life.job.event + 1)]
+    client = Client(["http://127.0.0.1:1"], "token")  # It makes no call.
+    client.history = lambda _: b"\n".join([b'{"event":"done"}', *told, b'{"event":"done"}'])
+
+    def status(state, shot_count, *caps):
+        own = {"shot_count": shot_count} if kind == "shots" else {"ladder": Ladder(caps)}
+        usual = {"id": "r1", "stale": False, "set_aside": "", "reason": "", "shot_count": 0, "ladder": None}
+        return SimpleNamespace(state=state, **usual | own)
+
+    assert told and client.outcome(status("running", 5000, 2, 4, 8)) is None
+    client.result = lambda _: "the smaller result"
+    with pytest.raises(RunFailed, match="has only its earlier result"):
+        client.outcome(status("done", 100, 2, 4))
 
 
 def test_a_job_that_was_stored_as_done_without_its_shots_says_so_and_can_get_them(shots):

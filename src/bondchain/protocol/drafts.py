@@ -266,6 +266,7 @@ class Draft(_EntryDraft[Run]):
         why = self._tell_of(ending, reason)
         self._forget_new_arithmetic()
         if self.has_whole_result:
+            self._undo_unused_move()
             self.finish_again()
             self.update(reason=why)
         elif run.phase == "active" and self.has_inputs(run.input_names):  # It goes on making up for a loss.
@@ -276,6 +277,15 @@ class Draft(_EntryDraft[Run]):
     def _forget_new_arithmetic(self) -> None:
         """The owner's word was about the work that ends here. The run itself notes what it has moved to."""
         self.update(wants_new_arithmetic=False, moved_to=None)
+
+    def _undo_unused_move(self) -> None:
+        """If all its shots were saved before it last changed its arithmetic, it is bound to theirs again."""
+        earlier, outline = self.run.earlier, self.run.spec.outline
+        assert outline
+        if earlier:
+            saved_before = {number for batch in earlier[-1].batches for number in range(*batch)}
+            if saved_before.issuperset(outline.wanted_members):
+                self.update(arithmetic=earlier[-1].fingerprint, earlier=earlier[:-1])
 
     def drop_all_but_kept_state(self) -> None:
         """For a run that has ended. One that lacks its state keeps its way there, for the next try."""

@@ -35,7 +35,7 @@ def keep_saved_shots(draft: Draft | JobDraft) -> None:
         return
     if count < 2 and not (count and outline.shot_counts is UNSET):
         raise Refused(f"run {job.id} has not yet saved its first shots, so there is nothing to keep")
-    draft.record("accepted", members=len(kept))
+    draft.record("accepted", members=len(kept), before=_asked_of(job.spec))
     for each in dict.fromkeys([draft, first]):
         each.cut_short(each.entry.spec.wanting(kept))
     if first.run.phase != "done":
@@ -87,4 +87,9 @@ def add_shots(draft: Draft | JobDraft, new: Spec) -> None:
     draft.note_finished_form()
     draft.reopen()
     draft.update(spec=longer.wanting(members, member_count=member_count, wanted_before=before.outline.wanted))
-    draft.record("extended", shots=count)
+    draft.record("extended", shots=count, before=_asked_of(before))
+
+
+def _asked_of(spec: Spec) -> dict[str, int]:
+    """As the history tells it. A waiter goes by that: see `Client.outcome`."""
+    return {"shots": spec.shot_count}
