@@ -12,5 +12,6 @@
 
 **Cost.** Nothing.
 
-**In doubt.** The script that showed it passed eight times and failed once, on a crowded host, with no history kept. Its repair takes about as long as its two commands. So the repair had probably saved its new reading
-before it was cancelled, which replaces the result by the owner's leave. The script would not notice that, since both arithmetics give the same value. Six tries with pauses did not meet that moment again.
+**One run in nine.** The script that showed it passed eight times and failed once. Its repair takes about as long as its two commands, and may have saved its new reading before it is cancelled.
+That replaces the result by the owner's leave, and the script does not notice, since both arithmetics give the same value. Cancelled at 30% and 90% of the gates, the job kept its result and asked again.
+Cancelled at 99% and 100%, its history had `without_state` in place of `taken_back`, and its result had the new arithmetic before anything was submitted again.
