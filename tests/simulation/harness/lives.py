@@ -160,5 +160,5 @@ def life_of(workload, heavy_members=()):
         stack.enter_context(patch.object(observer, "_check_rungs", lambda *_: None))
         if workload.outline and workload.outline.has_shapes:
             stack.enter_context(patch.object(pool, "run", run_point))
-            stack.enter_context(patch.object(pool, "compile", lambda point: point.data[::-1], create=True))
+            stack.enter_context(patch.object(pool, "compile", lambda point, _: point.data[::-1], create=True))
         yield life
