@@ -469,4 +469,5 @@ def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
         "bondchain.system.memory",
         "bondchain.system.parser_race",
         "bondchain.system.strict_json",  # The compiler reads noise models with it.
+        "bondchain.system.threads",  # It scans a file on one of these.
     }

@@ -14,3 +14,5 @@ The wrapper around each call from Python sets NumPy's defaults, and puts the cal
 **Cost.** After the main thread's end a job has one thread, and a primitive's `run` returns only with the result.
 
 **Test.** `tests/frontend/test_callers_process.py`, for seven kinds of job.
+
+The campaign's checker compiles circuits, and so now loads `system/threads.py`. `tests/faults/test_check.py` lists the modules of `system/` that it may load, and has gained that one. It has two pools of threads, and imports only the standard library.
