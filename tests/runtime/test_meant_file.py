@@ -6,12 +6,13 @@ from itertools import count
 from pathlib import Path
 from random import Random
 
+import numpy as np
 import pytest
 from blake3 import blake3
 
 from bondchain.mps.site import write_sites, zero_site
 from bondchain.protocol.files import Transfer, size_of
-from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.disk import Disk, FileSystem, NewFile
 from bondchain.schemas.shards import content_of, name_of_chunks
 from bondchain.service.preparing import Preparation
 from bondchain.service.upload import Upload
@@ -107,3 +108,19 @@ def test_a_file_is_saved_as_it_was_meant_or_not_at_all(save, fault, tmp_path, mo
         if trouble.calls_left > 0:
             break
     assert refusal_count and saved
+
+
+@pytest.mark.parametrize("room_bytes", [10, 300, 2**16, 2**20 + 700])
+def test_the_trash_gives_way_to_an_archive_that_is_refused_in_the_middle(room_bytes, tmp_path, monkeypatch):
+    """The archive then closes, and writes its directory over the write that has failed."""
+    disk, write = set_up(tmp_path)[0], NewFile.write
+
+    def write_within_quota(file, data):
+        if disk.trash.jobs() and file.tell() + memoryview(data).nbytes > room_bytes:
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+        return write(file, data)
+
+    monkeypatch.setattr(NewFile, "write", write_within_quota)
+    name = disk.write("r2/input", ".npz", lambda file: np.savez(file, a=np.ones(2**17), b=np.ones(2**17)))
+    with disk.open(name) as file:
+        assert np.load(file)["b"].sum() == 2**17 and not disk.trash.jobs()

@@ -22,6 +22,7 @@ class MeantFile(io.RawIOBase):
     def __init__(self, file: IO[bytes]) -> None:
         self._file, self._at = file, 0
         self._writes: dict[int, tuple[int, int]] = {}  # By offset, in order: the size and the checksum.
+        self._are_patches_whole = True  # An archive that closes after an error breaks the rule.
 
     def writable(self) -> bool:
         return True
@@ -39,7 +40,7 @@ class MeantFile(io.RawIOBase):
     def write(self, data: Any, /) -> int:
         if size_bytes := memoryview(data).nbytes:
             earlier_bytes, _ = self._writes.get(self._at, (size_bytes, 0))
-            assert earlier_bytes == size_bytes, "a patch replaces one whole write"
+            self._are_patches_whole &= earlier_bytes == size_bytes
             self._writes[self._at] = size_bytes, xxh3_64_intdigest(data)
             self._file.write(data)
             self._at += size_bytes
@@ -47,6 +48,7 @@ class MeantFile(io.RawIOBase):
 
     def checked_name(self, suffix: str) -> str:
         """The name of its content. Raises OSError unless the file holds what was written, and no more."""
+        assert self._are_patches_whole, "a patch replaces one whole write"
         return name_of_chunks(self._read_back(), suffix)
 
     def _read_back(self) -> Iterator[bytes]:
