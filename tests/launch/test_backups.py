@@ -10,6 +10,8 @@ import tarfile
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, nullcontext
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec import msgpack
@@ -22,6 +24,7 @@ from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
 from bondchain.protocol.leader.commit_count import next_count
 from bondchain.protocol.ledger import Ledger, gone_key, note_key, run_key, saved_key
+from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.backup import open_backup
 from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.counter import Counter
@@ -30,6 +33,9 @@ from bondchain.runtime.store.founded import flag_path
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.restored import last_job_in
 from bondchain.runtime.store.sqlite import SqliteStore, peek
+from bondchain.runtime.store.store import StoreError
+from bondchain.runtime.store_room import RoomForStore
+from bondchain.schemas.refusals import NotLeader
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_cluster
 
 TOKEN, REVOKED = note_key("token/ada"), note_key("revoked/token/ada")
@@ -546,3 +552,28 @@ def test_a_coordinator_that_was_forgotten_keeps_its_disk_and_the_store_waits_for
         cluster.start("c2")
         cluster.wait_until_serving()
         assert_is_restored(cluster.contents())
+
+
+def test_a_restored_store_that_lacks_room_to_be_read_loses_none_of_its_jobs_from_the_trash(
+    tmp_path, monkeypatch
+):
+    def refuse(_):
+        raise StoreError("its disk or quota is full")
+
+    config, disk = sqlite_config(tmp_path), Disk(FileSystem(tmp_path / "data"))
+    commit(config, KEYS | {run_key("r1"): b"its entry"})
+    backups.back_up(config, tmp_path / "backup")
+    restore(config, tmp_path / "backup")
+    assert Path(f"{config.sqlite_path}-reserve").stat().st_size
+    for job in "r1", "r2":
+        disk.write(f"{job}/points", ".npz", lambda file: file.write(b"values"))
+        disk.trash.put(job)
+    process = SimpleNamespace(store=SimpleNamespace(read_keys=refuse), store_trouble="full", member=None)
+    process.disk, process.disk_root, process.settings = disk, tmp_path / "data", config.coordinators[0]
+    process.known_ledger, process.term = Ledger(), Mock(side_effect=NotLeader("not yet"))
+    monkeypatch.setattr("bondchain.runtime.store_room.is_full", lambda *_: True)
+    (room := RoomForStore(process)).tend()
+    assert disk.trash.jobs() == {"r1"}
+    process.known_ledger = Ledger(store_id="ours")  # It has served, and has deleted the job.
+    room.tend(), room.tend()
+    assert not disk.trash.jobs()

@@ -26,7 +26,8 @@ from bondchain.launch.this_host import (
 )
 from bondchain.protocol import migration
 from bondchain.protocol.files import store_mark_folder
-from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.protocol.ledger import Changes, Ledger, id_in, run_key
+from bondchain.protocol.names import job_of
 from bondchain.runtime.store import folder as folders
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.backup import (
@@ -183,6 +184,9 @@ def restore(config: Config, backup: Backup, names: Sequence[str], keep_tokens: b
             changes, first_job = restoring_changes(backup, last_job, store_id, keep_tokens)
             stack.callback(folders.drop_draft, founder.data_dir)
             _build(config, draft := folders.new_draft(founder.data_dir), backup, changes)
+        jobs = sorted({job_of(id_in(key)) for key in backup.ledger_keys if key.startswith(run_key(""))})
+        for each in here:
+            folders.note_restored_jobs(each.data_dir, jobs)
         for each in here:
             folders.begin_swap(each.data_dir)
         set_aside = [folders.swap(each.data_dir, draft if each == founder else None) for each in here]
@@ -266,6 +270,8 @@ def _build(config: Config, draft: Path, backup: Backup, changes: Changes) -> Non
         assert term is not None
         for page in in_pages(chain(kept, added)):
             store.commit(term, page)
+        if config.store == "sqlite":
+            store.room()  # This takes its reserve, without which it could not start on a full disk.
     if backup.head.seed_salt:
         files.write_whole(draft / SALT_FILE, backup.head.seed_salt)
 

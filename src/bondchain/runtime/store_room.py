@@ -1,7 +1,7 @@
 """A coordinator's trash, which knows the ledger, and gives way when the store is refused room."""
 
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from typing import TYPE_CHECKING
 
 from bondchain.protocol.effects import StoreRoom
@@ -9,6 +9,7 @@ from bondchain.protocol.ledger import run_key
 from bondchain.runtime.disk_room import share_their_room
 from bondchain.runtime.store import reserve
 from bondchain.runtime.store.etcd.full_disk import is_full
+from bondchain.runtime.store.folder import forget_restored_jobs, restored_jobs
 from bondchain.runtime.store.store import StoreError
 from bondchain.runtime.trash import IsWanted
 from bondchain.schemas.refusals import NotLeader
@@ -23,6 +24,7 @@ class RoomForStore:
     def __init__(self, process: "CoordinatorProcess") -> None:
         self._process, self._trash = process, process.disk.trash
         self._trash.ask_the_store = self._as_leader
+        self._has_read_store = False
 
     def of_leader(self) -> StoreRoom:
         """A SQLite store is short only of room on its disk. Under a quota, only that tells the trash."""
@@ -42,7 +44,10 @@ class RoomForStore:
                 else:
                     lacking_bytes = 4 * STEP_BYTES * is_full(process.settings.data_dir, reserve.MOST_BYTES)
                 if lacking_bytes:
-                    self._give_way(lacking_bytes, self._as_leader() or cache(self._is_in_own_store))
+                    self._give_way(lacking_bytes, self._as_leader() or self._as_the_store_tells())
+            if process.known_ledger.store_id and not self._has_read_store:
+                self._has_read_store = True
+                forget_restored_jobs(process.settings.data_dir)
 
     def _give_way(self, wanted_bytes: int, is_wanted: IsWanted | None = None) -> bool:
         with suppress(OSError):
@@ -55,8 +60,13 @@ class RoomForStore:
             return self._process.term().ledger.wants_from_trash
         return None
 
-    def _is_in_own_store(self, label: str) -> bool:
-        """As far as a store that does not serve can tell."""
+    def _as_the_store_tells(self) -> IsWanted:
+        return cache(partial(self._is_in_own_store, restored_jobs(self._process.settings.data_dir)))
+
+    def _is_in_own_store(self, restored: set[str], label: str) -> bool:
+        """As far as a store that does not serve can tell, or the restore that has made it."""
+        if (job := label.partition(".")[0]) in restored:
+            return True
         with suppress(StoreError):
-            return bool(self._process.store.read_keys([run_key(label.partition(".")[0])]))
+            return bool(self._process.store.read_keys([run_key(job)]))
         return self._process.known_ledger.wants_from_trash(label)

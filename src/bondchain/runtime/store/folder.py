@@ -4,6 +4,7 @@
     lock                  the coordinator holds it while it runs, and a command while it changes the store
     restore-draft/        a new store that is being built. Nothing depends on it
     restoring/            is there while stores change places, and keeps the coordinator from starting
+    restored-jobs         the ids of a restored store's jobs, until the coordinator has read that store
     aside-TIME-TAG/       a store that a restore has replaced
     etcd.aside-TIME-TAG/  a member's disk that may have had a commit which the others lack: see etcd/member.py
 
@@ -15,6 +16,7 @@ import fcntl
 import secrets
 import shutil
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -25,6 +27,7 @@ from bondchain.system import files
 
 _STORE_PATTERNS = "store.sqlite*", "etcd", "etcd.old", SALT_FILE
 _ASIDE_PATTERNS = "aside-*", "etcd.aside*"
+_RESTORED_JOBS = "restored-jobs"
 _LOCK_WITHIN_S = 3.0  # Processes that were just killed need a moment to go.
 
 
@@ -78,6 +81,21 @@ def new_draft(folder: Path) -> Path:
 
 def drop_draft(folder: Path) -> None:
     shutil.rmtree(folder / "restore-draft", ignore_errors=True)
+
+
+def note_restored_jobs(folder: Path, jobs: Iterable[str]) -> None:
+    """A store needs room before it can be read, and the trash must not make that room with its jobs."""
+    files.write_whole(folder / _RESTORED_JOBS, "".join(f"{job}\n" for job in jobs).encode())
+
+
+def restored_jobs(folder: Path) -> set[str]:
+    with suppress(FileNotFoundError):
+        return set((folder / _RESTORED_JOBS).read_text(errors="replace").split())
+    return set()
+
+
+def forget_restored_jobs(folder: Path) -> None:
+    (folder / _RESTORED_JOBS).unlink(missing_ok=True)
 
 
 def begin_swap(folder: Path) -> None:
