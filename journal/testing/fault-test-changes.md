@@ -1472,3 +1472,16 @@ A new `fsync` and shared messages gave every seed another story. No failure was 
 | `test_a_warning_points_at_the_callers_line` | Another warning came first, once. Probably the collector had found an earlier test's open file: a planted one fails it alike | All warnings but those must point at the caller |
 
 A model that wrote none of them found the first three as strict as before. None of the members' 32 seeds reaches the freeing in `Bundles.drop`.
+
+## The second reading of the changes that came with the trash's fixes
+
+Read by a model that wrote none of them.
+
+| Test | Was the old one wrong or outdated? | Verdict |
+|---|---|---|
+| The audit's `dead_files` | Yes: what is pruned now goes to the trash | **Weaker than it had to be, and tightened.** Any entry with a dot passed, also a forged one with the program of a job that the store has. Now it needs a tag, and may hold only that job's checkpoints, readings or members. It still does not check that this term has pruned |
+| `tests/cli/test_prune.py` | Yes: a plain copy now skips the number that the scene needs twice | As strict. It removes the note of the last job, and asserts the same |
+| `tests/disks.py` | Yes: it did not write what `bondchain format` does | As strict. Its random mark would now pass for an earlier release's, and let no drain end |
+| `tests/runtime/test_trash.py` | Yes: a trash now waits to hear what the store has | As strict. Its disks are under a store with no jobs, so all may go as before. Sizes and assertions are the same, and the crash must still come in each of four renames |
+
+The simulator's operator does not prune into the trash, so only the real clusters and `test_trash.py` cover that.

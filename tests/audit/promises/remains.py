@@ -13,6 +13,8 @@ from tests.audit.witness import NO_COPY, holders, job_of
 
 OF_NO_RUN = "lock", "revocations", "identity/*/*.mark"
 IN_THE_TRASH = re.compile(r"trash/\d+-\d+-\d+-(r.+)")
+# Of a job that the store has, only checkpoints, readings and the members that it does not know can be pruned.
+PRUNED = re.compile(r"[^/_]+(_[^/]+\.[a-z]{6}/|\.[a-z]{6}/(points/|checkpoint-|begun-))")
 DROPPED, SQUEEZE = "a connection was dropped for lack of memory", "the leader runs short of memory"
 LOGGED_WITHIN_S = 1.0
 
@@ -32,8 +34,8 @@ def dead_files(disks: dict[str, dict[str, bool]], runs: list[Line]) -> Breaches:
     for machine, files in disks.items():
         for file in files:
             if trashed := IN_THE_TRASH.fullmatch(file):
-                is_pruned = "." in trashed[1].partition("/")[0]
-                if (job_of(trashed[1]) in states and not is_pruned) or "work/" in file:
+                is_kept = job_of(trashed[1].partition(".")[0]) in states
+                if (is_kept and not PRUNED.match(trashed[1])) or "work/" in file:
                     yield f"{file[:60]}...{file[-18:]} is in the trash of {machine}"
                 continue
             job = job_of(file)

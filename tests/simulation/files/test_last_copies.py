@@ -25,7 +25,7 @@ from tests.simulation.harness.volume import CHANGES
 from tests.simulation.harness.workloads import LadderWorkload, ListWorkload, Workload, brickwork
 from tests.simulation.promises.wiping import confirmed_files
 from tests.simulation.test_lists import SHORT_LIST
-from tests.simulation.test_saving import switch_off
+from tests.simulation.test_saving import switch_off, switch_on
 
 GRACE_S = 40.0
 TUNING = Tuning(checkpoint_every_s=0.5, balance=False, run_ahead_layers=8)
@@ -334,3 +334,19 @@ def test_status_counts_only_the_copies_of_a_checkpoint_that_can_be_believed():
         cluster.machines["m0"].volume.take_away(files_of(cluster.saved.manifests)[0])
         cluster.world.run_for(5)
         assert cluster.status().saved_on_machines == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rescued copy is ever dropped")
+def test_the_coordinator_gets_its_reserve_back_once_the_machines_have_returned():
+    with scene(machine_count=3) as cluster:
+        files, volume = last_copies_on_m1_and_m2(cluster), cluster.machines["m0"].volume
+        newest = [file for file in files if file in files_of(cluster.saved.manifests[:1])]
+        cluster.only_keep_files("n0")
+        volume.free_bytes = sum(map(size_of, newest))
+        cluster.world.run_for(3)
+        give_notice(cluster, ["m1", "m2"])
+        cluster.world.run_for(60)
+        switch_off(cluster, ["m1", "m2"])
+        switch_on(cluster, ["m1", "m2"])
+        cluster.world.run_for(300)
+        assert sum(map(size_of, filter(volume.holds, newest))) <= 0.75 * volume.free_bytes
