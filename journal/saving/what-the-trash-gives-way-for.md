@@ -19,7 +19,7 @@ With eight machines on one file system and 55% of the room needed, the trash kep
 
 ## What it does not do
 
-- A refusal is believed for as long as it lasts. No count shows what erasing gains under a quota, so a write that can never fit still costs the whole trash.
+- A refusal is believed for as long as it lasts. No count shows what erasing gains under a quota, so a shard that can never fit still costs the whole trash. An upload does so only if what is left of it would fit, and its copies would not.
 - After a refusal, a node may erase from the trash of a machine that is off, and shares its file system, a job that a restored store has.
 - A job that is copied into a trash by hand may go before the next scan, if that disk is short of room.
 - A deletion under a backup still sends the newer store's work to the trash, if no disk in reach shows it.

@@ -127,6 +127,8 @@ def test_a_node_erases_only_while_its_leader_says_that_the_store_wants_nothing(t
     trash.hear_leader(may_erase=True)
     clock.now_s += 60
     assert not trash.erase_oldest(1)
+    trash.hear_leader(may_erase=True, spared=["r1"])
+    assert not trash.erase_oldest(1)
     trash.hear_leader(may_erase=True)
     assert trash.erase_oldest(1)
 

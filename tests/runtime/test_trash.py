@@ -1,5 +1,6 @@
 """The trash of a real folder. Tests of its room use a small tmpfs, in a mount namespace of their own."""
 
+import asyncio
 import errno
 import json
 import os
@@ -21,7 +22,7 @@ from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.sqlite import SqliteStore
 from bondchain.runtime.store_room import RoomForStore
 from bondchain.runtime.tasks import perform
-from bondchain.service.upload import DiskShare
+from bondchain.service.upload import BeyondShare, DiskShare, receive
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
 from tests.launch.test_store_trouble import must
@@ -106,6 +107,22 @@ def test_taking_back_goes_on_where_a_crash_has_left_it(disk, tmp_path, monkeypat
             Disk(FileSystem(tmp_path)).trash.take_back({"r1"})
         assert len(disk.scan(())) == done_count and disk.trash.jobs() == {"r1"}
     disk.trash.take_back({"r1"})
+    assert disk.scan(()) == names and not disk.trash.jobs()
+
+
+@pytest.mark.parametrize("pruned", [None, "r1/points", "r1/checkpoint-1"])
+def test_taking_back_needs_no_room(disk, monkeypatch, pruned):
+    names = {write(disk, "r1/points"), write(disk, "r1/checkpoint-1"), write(disk, "r1/input")}
+    disk.trash.put(pruned or "r1", "bcdfgh" * bool(pruned))
+    mkdir = os.mkdir
+
+    def refuse_new_folders(path, *mode):
+        if not Path(path).exists():
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+        mkdir(path, *mode)
+
+    monkeypatch.setattr(os, "mkdir", refuse_new_folders)
+    disk.trash.take_back(disk.trash.jobs())
     assert disk.scan(()) == names and not disk.trash.jobs()
 
 
@@ -199,6 +216,27 @@ def test_a_write_that_exceeds_a_quota_is_made_again_with_room_from_the_trash(dis
     else:
         assert {disk.write("r5/points", ".npz", fill)} == disk.scan(())
     assert disk.trash.jobs() == set((left or "").split())
+
+
+@pytest.mark.parametrize(("size_mib", "could_fit"), [(3, True), (5, False)])
+def test_an_upload_that_no_erasing_would_fit_into_the_quota_is_refused_for_good(
+    disk, tmp_path, monkeypatch, size_mib, could_fit
+):
+    """The trash gives way for any other refusal."""
+
+    async def stream():
+        yield b'--b\r\nContent-Disposition: form-data; name="circuit"\r\n\r\n' + bytes(1000)
+
+    def refuse(*_, **__):
+        raise OSError(errno.EDQUOT, "Disk quota exceeded")
+
+    deleted(disk, "r1", "r2", data=bytes(2 * MIB))
+    headers = {"content-type": "multipart/form-data; boundary=b", "content-length": str(size_mib * MIB)}
+    request, share = SimpleNamespace(headers=headers, stream=stream), DiskShare(tmp_path, {}, disk.trash)
+    monkeypatch.setattr(Path, "touch", refuse)
+    with pytest.raises(OSError) as refusal:
+        asyncio.run(receive(request, share, most_bytes=10 * MIB))
+    assert refusal.value.errno == errno.EDQUOT and isinstance(refusal.value, BeyondShare) != could_fit
 
 
 def on_a_small_disk(folder, scene, options="size=100m"):

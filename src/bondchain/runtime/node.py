@@ -265,7 +265,7 @@ class NodeProcess:
     def _receive(self, message: Message) -> None:
         """Orders go to the main thread, which must tick more often once they have brought work."""
         if isinstance(message, Orders):
-            self._file_system.trash.hear_leader(message.may_erase_trash)
+            self._file_system.trash.hear_leader(message.may_erase_trash, message.spared_in_trash)
             self._orders.put(message)
         else:
             self._feed(message)

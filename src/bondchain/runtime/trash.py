@@ -59,6 +59,7 @@ class Trash:
         # It gives None while this process cannot tell what the store has. A coordinator puts its own here.
         self.ask_the_store: Callable[[], IsWanted | None] = self._as_the_leader_said
         self._is_unwanted_until_s = -float("inf")
+        self._spared = frozenset[str]()  # The labels that the leader has excepted from that.
         self._coming_back: set[str] = set()  # The labels that we have been asked for, and have yet to return.
         self._others: dict[Path, TrashFolder] = {}
         self._old_since_s: dict[str, float] = {}
@@ -66,8 +67,9 @@ class Trash:
             None  # What lacked after so many bytes had gone for nothing.
         )
 
-    def hear_leader(self, may_erase: bool) -> None:
+    def hear_leader(self, may_erase: bool, spared: Iterable[str] = ()) -> None:
         """Call it for all orders. It does not block."""
+        self._spared = frozenset(spared)
         self._is_unwanted_until_s = time.monotonic() + WORD_LASTS_S if may_erase else -float("inf")
 
     def put(self, path: str, pruner: str = "") -> None:
@@ -103,14 +105,23 @@ class Trash:
         self._coming_back.update(labels)
         self._own.note_change()
         for entry in [each for each in self._entries() if each.label in labels]:
-            for folder, _, names in os.walk(entry.path, onerror=_raise_unless_missing):
-                for name in names:
-                    trashed = Path(folder, name)
-                    self._take_back_file(trashed, f"{entry.run}/{trashed.relative_to(entry.path)}")
+            try:
+                self._take_back_files(entry)
+            except OSError as error:
+                if error.errno not in NO_ROOM:
+                    raise
+                _move_missing_folders(entry.path, self._root / entry.run)
+                self._take_back_files(entry)
             with suppress(FileNotFoundError):
                 shutil.rmtree(entry.path)
             self._own.note_change()
         self._coming_back.difference_update(labels)
+
+    def _take_back_files(self, entry: TrashEntry) -> None:
+        for folder, _, names in os.walk(entry.path, onerror=_raise_unless_missing):
+            for name in names:
+                trashed = Path(folder, name)
+                self._take_back_file(trashed, f"{entry.run}/{trashed.relative_to(entry.path)}")
 
     def _take_back_file(self, trashed: Path, listed: str) -> None:
         """Of two copies, the one that is in place stays, unless only the other is sound."""
@@ -208,7 +219,7 @@ class Trash:
         return _Lack(kept_bytes + needed_bytes - room.free_bytes, room.lacking_inodes)
 
     def _as_the_leader_said(self) -> IsWanted | None:
-        return (lambda _: False) if time.monotonic() < self._is_unwanted_until_s else None
+        return self._spared.__contains__ if time.monotonic() < self._is_unwanted_until_s else None
 
     def _unwanted(self, entries: Iterable[TrashEntry], is_wanted: IsWanted | None) -> Iterator[TrashEntry]:
         for entry in entries:
@@ -244,6 +255,15 @@ def trashed_copies(data_folder: Path, name: str) -> Iterator[Path]:
     run, _, rest = name.partition("/")
     for entry in f"*-{run}", f"*-{run}.*":
         yield from sorted(data_folder.glob(f"{TRASH}/{entry}/{rest}"))
+
+
+def _move_missing_folders(source: Path, target: Path) -> None:
+    """Unlike making them, this needs no room."""
+    if not target.exists():
+        source.rename(target)
+        return
+    for each in list(filter(Path.is_dir, source.iterdir())):
+        _move_missing_folders(each, target / each.name)
 
 
 def _stores_of(root: Path) -> set[str]:

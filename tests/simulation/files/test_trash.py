@@ -4,6 +4,7 @@ import pytest
 
 from bondchain.protocol.files import DRAINED
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete
+from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.ledger import files_of
 from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_adoption import JOBS, short_days_and_turns, swaps  # noqa: F401
@@ -179,6 +180,31 @@ def test_a_disk_that_cannot_take_back_holds_nothing_up_and_tries_again():
         cluster.machines["m2"].volume.refused_calls = ()
         cluster.world.run_for(60)
         assert not in_the_trash(cluster) and not told.missing()
+
+
+def test_all_are_told_to_spare_what_one_disk_cannot_take_back(monkeypatch):
+    """Machines that share their room erase from each other's trash."""
+    free_to_erase, give_orders = [], Dispatcher.orders
+
+    def orders(*given):
+        sends = give_orders(*given)
+        free_to_erase.extend(each.message.spared_in_trash for each in sends if each.message.may_erase_trash)
+        return sends
+
+    with swaps() as told:
+        told.finish()
+        backup, cluster = told.back_up(), told.cluster
+        delete(told)
+        cluster.machines["m2"].volume.refused_calls = ("rename",)
+        told.put_back(backup)
+        monkeypatch.setattr(Dispatcher, "orders", orders)
+        cluster.world.run_for(15)
+        cluster.crash(cluster.leader(), 1.0)  # Another leader comes while that trash is hidden.
+        cluster.world.run_for(50)
+        assert set(free_to_erase) == {tuple(cluster.leader().core.term.ledger.runs)} != {()}
+        cluster.machines["m2"].volume.refused_calls = ()
+        cluster.world.run_for(60)
+        assert not in_the_trash(cluster) and free_to_erase[-1] == ()
 
 
 def test_a_trash_of_many_pages_gives_back_the_one_job_that_the_ledger_has(monkeypatch):

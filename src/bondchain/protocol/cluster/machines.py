@@ -57,6 +57,7 @@ class KnownMachine(Struct):
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
     to_take_back: set[str] = set()  # What the ledger wants from its trash. Its list waits for that.
+    stuck_in_trash: set[str] = set()  # What it has failed to take back. Its list does not wait.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     is_leaving: bool = False  # See leader/departures.py, for this and the next four.
     may_leave: bool = False
@@ -303,8 +304,12 @@ class Machines(dict[str, KnownMachine]):
             )
             if is_in_trash and self.wants_from_trash(label):
                 machine.to_take_back.add(label)
-            else:
-                machine.to_take_back.discard(label)
+                continue
+            if not inventory.hides_trash:
+                machine.stuck_in_trash.discard(label)
+            elif label in machine.to_take_back:
+                machine.stuck_in_trash.add(label)
+            machine.to_take_back.discard(label)
         if not (machine.files.count or machine.guest):
             machine.files = Listing(strings=self._strings)
         for name in inventory.added:

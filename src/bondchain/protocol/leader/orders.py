@@ -97,6 +97,7 @@ class Dispatcher:
         sequence_number, revoked = roster.next_sequence_number(), self._ledger.cluster.revoked
         report_every_s = _report_every_s(len(assignments), roster.clock.awake_s)
         sends, partners, are_trashes_sorted = [], _link_partners(roster), self._are_trashes_sorted()
+        stuck = self._stuck_in_trashes()
         for name, node in roster.nodes.items():
             identity, own = node.identity, tuple(assignments.get(name, ()))
             file_orders = None
@@ -127,6 +128,7 @@ class Dispatcher:
                 saves_elsewhere=elsewhere,
                 copied_files=copied,
                 may_erase_trash=are_trashes_sorted and machine.is_listed and machine.is_complete,
+                spared_in_trash=() if machine.guest else stuck,
             )
             sends.append(Send(identity.address, orders))
         if len(self._sent) > 2 * len(roster.nodes):
@@ -176,6 +178,11 @@ class Dispatcher:
         if self._roster.is_term_young and not all(map(machines.is_listed, cluster.marks)):
             return False
         return not any(each.is_listed and each.to_take_back for each in machines.values())
+
+    def _stuck_in_trashes(self) -> tuple[str, ...]:
+        """No trash waits for these, as a disk may fail for good. So each process is told to spare them."""
+        labels = {label for each in self._roster.machines.values() for label in each.stuck_in_trash}
+        return tuple(sorted(filter(self._ledger.wants_from_trash, labels))[:JOBS_FROM_TRASH_PER_ORDER])
 
     def _is_deleted_run(self, path: str) -> bool:
         return path == run_of(path) and job_of(path) in self._ledger.gone

@@ -105,7 +105,7 @@ class FileKeeper:
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._set_aside: set[str] = set()  # Those of them that could not be read.
         self._trashed = frozenset[str]()  # The jobs in the trash. In `_unheard`, each is `trash/JOB`.
-        self._has_trash = False  # Even while that is hidden.
+        self._has_trash = self._hides_trash = False  # It has one even while that is hidden.
         self._drain_id = ""  # From the file DRAINED.
         self._fresh_mark = FreshMark()
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
@@ -131,6 +131,7 @@ class FileKeeper:
         self._orders, self.is_dismissed = file_orders, False
         if is_appointed_anew:
             self._unheard, self._is_current, self._long_on_its_way = {}, False, None
+            self._not_before_s.pop("hidden trash", None)  # A new leader must hear what is to be spared.
             if self._serial:
                 self._list_in_pages(self._files.runs())
         else:
@@ -170,6 +171,7 @@ class FileKeeper:
             drain_id=self._drain_id,
             summaries=dict(self._summaries),
             trashed={job: job in self._trashed for job in jobs},
+            hides_trash=self._hides_trash,
         )
 
     @property
@@ -315,7 +317,8 @@ class FileKeeper:
     def _take_trash(self, jobs: frozenset[str]) -> tuple[list[str], list[str]]:
         """Returns the names for `_unheard` of the jobs that have come, and of those that have gone."""
         self._has_trash, before = bool(jobs), self._trashed
-        self._trashed = jobs if self._may("hidden trash") else frozenset()
+        self._hides_trash = not self._may("hidden trash")
+        self._trashed = frozenset() if self._hides_trash else jobs
         if not jobs:
             self._node.spare_disk_bytes = None
         if before is self._trashed:

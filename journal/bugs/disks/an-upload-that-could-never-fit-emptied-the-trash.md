@@ -1,0 +1,13 @@
+# An upload that could never fit emptied the trash
+
+**Found by** an independent test of the trash's fixes, on the real programs.
+
+**How it showed.** A start state of several MiB was sent with 1 MiB of the quota left, and 0.6 MiB in the trash. It was refused, and none of the 16 files in the machines' trashes was left.
+
+**Cause.** No count shows a quota, so the trash gave way at each refusal, and the client tried again until it was empty.
+
+**Fix.** If the part of the upload that is yet to come is larger than all the trash, the upload is refused and nothing is erased. That helps no upload which hides its size, or which would fit once but not with its copies, and no shard.
+
+**Test.** `test_an_upload_that_no_erasing_would_fit_into_the_quota_is_refused_for_good` in `tests/runtime/test_trash.py`.
+
+**Cost.** The trash is counted by the sizes of its files. One of very small files may free more than that, and then has to be removed by hand for such an upload.
