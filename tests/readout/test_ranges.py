@@ -32,6 +32,8 @@ def test_the_range_of_a_drawn_sum_is_that_of_its_eigenvalues(seed):
         )
     (least, most), exact = range_of(terms), np.linalg.eigvalsh(matrix)
     assert -1e-12 < exact[0] - least < 1e-7 and -1e-12 < most - exact[-1] < 1e-7
+    least, most = range_of(terms, is_inner=True)
+    assert exact[0] - 1e-12 < least <= most < exact[-1] + 1e-12
 
 
 def test_a_long_diagonal_sum_has_its_exact_range_and_a_long_energy_a_safe_one():
@@ -43,6 +45,17 @@ def test_only_a_value_outside_its_range_is_moved():
     ranges = Ranges({"pair": terms_of("n3 n4"), "singlet": terms_of("X0 X1 + Y0 Y1 + Z0 Z1")})
     assert ranges.clipped({"pair": -1e-4, "singlet": 1.2}) == {"pair": 0, "singlet": 1}
     assert ranges.clipped({"pair": 0.9, "singlet": -2.9}) == {"pair": 0.9, "singlet": -2.9}
+
+
+def test_many_windows_are_diagonalised_only_near_their_ends_and_then_once(monkeypatch):
+    sizes, eigenvalues = [], np.linalg.eigvalsh
+    monkeypatch.setattr(
+        np.linalg, "eigvalsh", lambda matrix: sizes.append(len(matrix)) or eigenvalues(matrix)
+    )
+    windows = {str(at): terms_of(f"Z0 Z1 + Z1 Z2 + {0.7531 + at / 1024} X1") for at in range(100)}
+    for value, count in (1.9, 0), (2.05, 100), (2.06, 100):
+        values = dict.fromkeys(windows, value)
+        assert Ranges(windows).clipped(dict(values)) == values and len(sizes) == count
 
 
 def melting_wall():

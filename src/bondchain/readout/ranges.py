@@ -18,8 +18,9 @@ import numpy as np
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import PauliString, PauliSum
 
-MOST_DENSE_QUBITS = 8  # Diagonalising that takes 20 ms.
+MOST_DENSE_QUBITS = 8  # Diagonalising that takes up to 20 ms.
 MOST_OPEN_QUBITS = 12  # In the table of a diagonal sum.
+SHORT_GROUP = 64  # In terms.
 # The bits of LAPACK depend on the processor. So an eigenvalue is moved outwards to a grid, unless on it.
 _GRID, _ROUNDING = 2.0**-30, 2.0**-44
 _DIAGONALS = {"X": (1, -1), "Y": (1, -1), "Z": (1, -1), "n": (0, 1), "h": (1, 0)}  # Each in its own basis.
@@ -42,22 +43,31 @@ class Ranges:
     def __init__(self, observables: Mapping[str, PauliSum]) -> None:
         self._sums = {name: terms for name, terms in observables.items() if _has_overlapping_terms(terms)}
         self._reached = {name: _surely_reached(terms) for name, terms in self._sums.items()}
-        self._ranges: dict[str, Range] = {}
+        self._ranges: dict[tuple[str, bool], Range] = {}
 
     def clipped(self, values: dict[str, float]) -> dict[str, float]:
         """In place. The answer does not depend on what was asked before."""
         for name, (least, most) in self._reached.items():
+            if least <= values[name] <= most:
+                continue
+            least, most = self._range(name, is_inner=True)
             if not least <= values[name] <= most:
-                if name not in self._ranges:
-                    self._ranges[name] = range_of(self._sums[name])
-                least, most = self._ranges[name]
+                least, most = self._range(name, is_inner=False)
                 values[name] = min(max(values[name], least), most)
         return values
 
+    def _range(self, name: str, is_inner: bool) -> Range:
+        if (name, is_inner) not in self._ranges:
+            self._ranges[name, is_inner] = range_of(self._sums[name], is_inner)
+        return self._ranges[name, is_inner]
 
-def range_of(terms: PauliSum) -> Range:
+
+def range_of(terms: PauliSum, is_inner: bool = False) -> Range:
+    """An inner one lies within the range, and needs no eigenvalues."""
     constant = math.fsum(weight for weight, string in terms if not string)
-    parts = [(constant, constant), *map(_range_of_group, _groups(terms))]
+    parts = [(constant, constant)]
+    for group in _groups(terms):
+        parts.append((_of_short_group if len(group) <= SHORT_GROUP else _of_long_group)(group, is_inner))
     least, most = zip(*parts, strict=True)
     return math.fsum(least) + 0.0, math.fsum(most) + 0.0
 
@@ -102,8 +112,7 @@ def _groups(terms: PauliSum) -> list[_Terms]:
     return groups
 
 
-@lru_cache(maxsize=64)
-def _range_of_group(terms: _Terms) -> Range:
+def _range_of_group(terms: _Terms, is_inner: bool) -> Range:
     bases = {(qubit, "Z" if letter in "nh" else letter) for _, string in terms for qubit, letter in string}
     count, scale = max(bases)[0] + 1, math.fsum(abs(weight) for weight, _ in terms)
     is_diagonal = len(bases) == count and all(letter in _DIAGONALS for _, letter in bases)
@@ -111,11 +120,35 @@ def _range_of_group(terms: _Terms) -> Range:
         return found
     if count > MOST_DENSE_QUBITS or not scale:
         return -scale, scale
+    return _range_of_basis_states(terms, count) if is_inner else _range_of_dense(terms, count, scale)
+
+
+# Each member of a sweep asks again. The terms are the keys, so only few long groups are remembered.
+_of_short_group, _of_long_group = lru_cache(4096)(_range_of_group), lru_cache(64)(_range_of_group)
+
+
+def _range_of_basis_states(terms: _Terms, count: int) -> Range:
+    """Of those of X, Y or Z on all qubits. In such a state, a string with another Pauli has the mean 0."""
+    if any(letter not in "XYZ" for _, string in terms for _, letter in string):
+        return math.inf, -math.inf
+    parts = (tuple(term for term in terms if all(each == basis for _, each in term[1])) for basis in "XYZ")
+    found = [own for part in parts if part and (own := _range_of_diagonal(part, count))]
+    return min((least for least, _ in found), default=0.0), max((most for _, most in found), default=0.0)
+
+
+def _range_of_dense(terms: _Terms, count: int, scale: float) -> Range:
     unit, matrix = 2.0 ** math.frexp(scale)[1], np.zeros((2**count, 2**count), complex)
     for weight, string in terms:
-        letters = dict(string)
-        matrix += weight / unit * reduce(np.kron, [_MATRICES[letters.get(at, "I")] for at in range(count)])
-    least, *_, most = np.linalg.eigvalsh((matrix + matrix.conj().T) / 2).tolist()
+        rows, columns, entries = np.zeros(1, int), np.zeros(1, int), np.array([weight / unit])
+        for letter in map(dict(string).get, range(count), "I" * count):
+            at = _MATRICES[letter].nonzero()
+            rows, columns = (
+                np.add.outer(2 * old, new).ravel() for old, new in ((rows, at[0]), (columns, at[1]))
+            )
+            entries = np.outer(entries, _MATRICES[letter][at]).ravel()
+        matrix[rows, columns] += entries
+    matrix = (matrix + matrix.conj().T) / 2
+    least, *_, most = np.linalg.eigvalsh(matrix if matrix.imag.any() else matrix.real).tolist()
     return (
         math.floor((least + _ROUNDING) / _GRID) * _GRID * unit,
         math.ceil((most - _ROUNDING) / _GRID) * _GRID * unit,
