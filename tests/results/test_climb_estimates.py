@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit
 from qiskit.circuit.library import XXPlusYYGate
-from qiskit.quantum_info import Operator, Pauli, Statevector
+from qiskit.quantum_info import Operator, Pauli, SparsePauliOp, Statevector
+from scipy.linalg import expm
 
 import bondchain
 from benchmarks.calibration.climbs import climb, try_climbs
@@ -118,6 +119,58 @@ def test_weak_gates_that_repeat_beneath_other_cuts_prevent_a_false_claim(monkeyp
     assert claim() < 1
     monkeypatch.setattr(climb_estimates, "_repeated_turns", lambda _, cuts: 0 * cuts)
     assert claim() > 2
+
+
+def repeated(step, count, bits):
+    """The circuit, and its exact state."""
+    built = QuantumCircuit(step.num_qubits)
+    with built.for_loop(range(count)):
+        built.compose(step, inplace=True)
+    return built, Statevector.from_label(bits[::-1]).evolve(
+        np.linalg.matrix_power(Operator(step).data, count)
+    )
+
+
+def test_a_weak_hopping_that_is_fused_with_an_interaction_makes_no_false_claim(monkeypatch):
+    step, bits = QuantumCircuit(8), "00101000"
+    for distance in 1, 2, 3:
+        for first in range(2 * distance):
+            for left in range(first, 8 - distance, 2 * distance):
+                step.cp(-0.01, left, left + distance)
+                step.append(XXPlusYYGate(2.6e-3 / distance**6), [left, left + distance])
+    for qubit in range(8):
+        step.rz((0, 0.5, 1.2)[qubit % 3], qubit)
+    built, state = repeated(step, 1000, bits)
+    monkeypatch.setattr(tolerance, "CHEAP_S", 0)
+    options = {"tolerance": 2e-3, "trust": "estimate", "start_bits": bits, "progress": False}
+    result = bondchain.run(built, observables="X2 Y5", threads=1, **options)
+    error = abs(result.values[0] - state.expectation_value(Pauli("YX"), [2, 5]).real)
+    assert result.tolerance_met and error < result.estimated_errors[0]
+
+
+def test_a_step_of_one_coupling_and_some_fields_has_no_weak_part():
+    def weakest(**weights):
+        built, hamiltonian = QuantumCircuit(2), SparsePauliOp(list(weights), list(weights.values()))
+        built.unitary(expm(-1j * hamiltonian.to_matrix()), [0, 1])
+        turns = Program(io.BytesIO(program_of(built, CompileOptions(notes_turns=True)))).header.repeated_turns
+        return 2.0 ** -np.flatnonzero(turns).max()
+
+    assert weakest(ZZ=0.02, XI=0.01, IX=0.01) > 0.01
+    assert 1e-6 < weakest(ZZ=0.02, XI=0.01, IX=0.01, YY=1e-6) < 2e-6
+
+
+def test_the_estimates_of_two_rungs_count_what_both_have_dropped():
+    """An excitation passes over a detuned bus."""
+    step, bits = QuantumCircuit(8), "00110001"
+    for left in 0, 2, 4, 6, 1, 3, 5:
+        step.append(XXPlusYYGate(0.136), [left, left + 1])
+    for qubit, field in enumerate([1.24, 1.48, 0, 1.68, 1.6, 1.68, 0, 1.02]):
+        step.rz(field, qubit)
+    built, state = repeated(step, 300, bits)
+    options = {"tolerance": 0.05, "trust": "estimate", "start_bits": bits, "progress": False}
+    result = bondchain.run(built, observables="X2 X6", threads=1, **options)
+    error = abs(result.values[0] - state.expectation_value(Pauli("XX"), [2, 6]).real)
+    assert len(result.rungs) == 2 and error < result.estimated_errors[0] < 10 * error
 
 
 def test_a_wide_bond_of_the_start_state_that_gets_no_gate_does_not_end_the_climb():

@@ -19,6 +19,7 @@ others, and then gets what no rung can lower: the floor, and the worst that a sa
 do. It is no bound. journal/readout/climb.md says how many false claims each part prevents, and what still
 fools them all.
 
+Two rungs give estimates by the same rule, but only their worst case can meet a tolerance.
 A point of a series is judged as if the circuit ended there. So a limit that binds late spoils no earlier one.
 """
 
@@ -156,8 +157,8 @@ class _Shared(NamedTuple):
 
 
 def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
-    """For the last of one rung, or of three that `can_estimate`. One alone has only its worst case."""
-    late = Comparison(rungs[len(rungs) // 2], rungs[-1])
+    """For the last of three rungs that `can_estimate`, or of two or one. One has only its worst case."""
+    late = Comparison(rungs[-2:][0], rungs[-1])
     parts = EstimateParts(*np.zeros((7, len(late.readings), late.terms.value_count)))
     drift_share = min(max(LEAST_DRIFT, DRIFT_PER_SITE * rungs[-1].held_count), 1)
     for part in late.parts():
@@ -172,19 +173,22 @@ def parts_of_estimates(rungs: Sequence[Result]) -> EstimateParts:
             parts.lasting[at, own] = least + at_worst
             parts.worst[at, own] = part.worst_errors(at)
     parts.own[:] = parts.cautious[:] = parts.likely[:] = np.maximum(parts.worst - parts.floor, 0)
-    if len(rungs) == 3 and rungs[-1].probes[-1].cuts and not any(each.wiped_out for each in rungs):
-        _lower_by_rule(parts, late, Comparison(*rungs[:2]), rungs)
+    if len(rungs) > 1 and rungs[-1].probes[-1].cuts and not any(each.wiped_out for each in rungs):
+        _lower_by_rule(parts, late, Comparison(*rungs[:2]) if len(rungs) == 3 else late, rungs)
     return parts
 
 
 def _lower_by_rule(
     parts: EstimateParts, late: Comparison, early: Comparison, rungs: Sequence[Result]
 ) -> None:
-    layers = [reading.probes.layer for reading in late.readings]
-    coarse, middle, fine = map(Cutting.by_layer, rungs)
-    ratios = [(coarse[each].ratio_to(middle[each]), middle[each].ratio_to(fine[each])) for each in layers]
-    exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
-    of_points = list(_shared_losses(rungs[1], rungs[2], layers))
+    """Two rungs have only one change, which is both the `early` and the `late` one, and fits no exponent."""
+    layers, cuttings = [reading.probes.layer for reading in late.readings], list(map(Cutting.by_layer, rungs))
+    pairs, (middle, fine) = (cuttings[:2], cuttings[-2:]), cuttings[-2:]
+    ratios = [tuple(first[each].ratio_to(second[each]) for first, second in pairs) for each in layers]
+    exponents = [FAR_EXPONENT] * len(layers)
+    if len(rungs) == 3:
+        exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
+    of_points = list(_shared_losses(rungs[-2], rungs[-1], layers))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -230,7 +234,7 @@ def _probe_changes(comparison: Comparison) -> Array:
     return np.asarray(np.sqrt(np.cumsum(squares)))
 
 
-def _exponent(early_change: float, late_change: float, ratios: tuple[float, float]) -> float:
+def _exponent(early_change: float, late_change: float, ratios: Sequence[float]) -> float:
     """The largest with which the probes' later change would be no smaller than it is, given the earlier."""
     expected = (ratios[0] ** EXPONENTS - 1) / (1 - ratios[1] ** -EXPONENTS)
     return float(EXPONENTS[expected * late_change <= early_change + 1e-12].max(initial=EXPONENTS[0]))

@@ -109,8 +109,11 @@ def judge(results: Sequence[Result]) -> Judged:
         else parts.own
     )
     if partners:
-        estimates = np.minimum(parts.own + parts.likely_floor, parts.worst) if has_three else None
-        last = with_error_bars(results[partners[0]], last, estimates)
+        partner, shown = results[partners[0]], parts if has_three else None
+        if not (has_three or partner is last or cuttings[-1].is_at_cap):
+            shown = parts_of_estimates([partner, last])
+        estimates = np.minimum(shown.own + shown.likely_floor, shown.worst) if shown else None
+        last = with_error_bars(partner, last, estimates)
     by_point = np.minimum(own + parts.floor, parts.worst).max(axis=1, initial=0)
     deciding, most_own, lasting, worst = (
         float(each.max(initial=0)) for each in (by_point, parts.own, parts.lasting, parts.worst)
