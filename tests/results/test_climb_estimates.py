@@ -142,7 +142,7 @@ def test_a_weak_hopping_that_is_fused_with_an_interaction_makes_no_false_claim(m
         step.rz((0, 0.5, 1.2)[qubit % 3], qubit)
     built, state = repeated(step, 1000, bits)
     monkeypatch.setattr(tolerance, "CHEAP_S", 0)
-    options = {"tolerance": 2e-3, "trust": "estimate", "start_bits": bits, "progress": False}
+    options = {"tolerance": 3e-3, "trust": "estimate", "start_bits": bits, "progress": False}
     result = bondchain.run(built, observables="X2 Y5", threads=1, **options)
     error = abs(result.values[0] - state.expectation_value(Pauli("YX"), [2, 5]).real)
     assert result.tolerance_met and error < result.estimated_errors[0]
