@@ -8,7 +8,7 @@
 
 **Fix.** `repeated_turns` also counts a fused gate's distance from a sum of two products, if that is below an eighth of its angle. Any turn about one axis is such a sum, so what is left is a second coupling.
 
-**A wrong guess.** That distance alone also finds the third-order part of a step of ZZ and fields. Estimates of `evolve` on an Ising chain of 30 qubits grew 2 to 13 times, and one tolerance of six was no longer met.
+**A wrong guess.** That distance alone also finds the third-order part of a step of ZZ and fields. Estimates of `evolve` on an Ising chain of 30 qubits grew up to 13 times, and one tolerance of six was no longer met.
 So the part counts only as far as the gate's logarithm has a second coupling too. Eight such climbs then had the rungs and estimates that they had before.
 
 **What is left.** A weak part that only makes two strong couplings unequal, as in a slightly anisotropic XY chain, is not seen. Some 60 drawn chains with such a resonance stayed within their estimates.

@@ -10,7 +10,7 @@
 
 | Climbs of two rungs, in eight families of 8 qubits and up to 300 steps | Before | After |
 |---|---|---|
-| With a value outside its estimate, of 116 | 16 | 0 |
+| With a value over 5% outside its estimate, of 113 | 17 | 0 |
 | Worst error, in estimates | 61 | 0.63 |
 
 **What we did not take.** The worst case itself is no estimate. A third rung would be run only to say more about a tolerance that is already sure.
