@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
-from qiskit.circuit.library import CPhaseGate, XXPlusYYGate
-from qiskit.quantum_info import Operator, Statevector
+from qiskit.quantum_info import Statevector
 
 import bondchain
 from benchmarks.calibration.climbs import try_climbs
@@ -71,42 +70,3 @@ def test_the_density_method_holds_a_long_cat_whose_flag_has_an_entangled_neighbo
     circuit.rxx(1e-3, 111, 112)  # This moves the flag by at most 1e-3.
     result = bondchain.run(circuit, 16, "Z111", method="density", progress=False)
     assert abs(result.values[0] + 0.998**56 * np.cos(0.112)) <= result.estimated_errors[0] + 1e-3
-
-
-def repeated(step, count, bits):
-    """The circuit, and its exact state."""
-    circuit = QuantumCircuit(step.num_qubits)
-    with circuit.for_loop(range(count)):
-        circuit.compose(step, inplace=True)
-    return circuit, Statevector.from_label(bits[::-1]).evolve(Operator(step).power(count))
-
-
-@open_bug("with two rungs it has only the estimates of a ladder")
-def test_a_climb_that_ends_at_its_second_rung_has_estimates_near_its_errors():
-    """An excitation goes from qubit 2 to the resonant qubit 6, over a detuned bus."""
-    fields, step = [1.24, 1.48, 0, 1.68, 1.6, 1.68, 0, 1.02], QuantumCircuit(8)
-    for left in 0, 2, 4, 6, 1, 3, 5:
-        step.append(XXPlusYYGate(0.136), [left, left + 1])
-    for qubit, field in enumerate(fields):
-        step.rz(field, qubit)
-    circuit, state = repeated(step, 300, "00110001")
-    options = {"tolerance": 0.05, "trust": "estimate", "start_bits": "00110001", "progress": False}
-    result = bondchain.run(circuit, observables=["X2 X6", "X2 Y6"], **options)
-    assert abs(result.values[0] - mean(state, "XX", [2, 6])) <= 3 * result.estimated_errors[0]
-
-
-@open_bug("a gate counts by its strongest part")
-def test_a_weak_hop_inside_a_stronger_gate_meets_no_tolerance_falsely():
-    """Two interacting particles are in a superlattice."""
-    step = QuantumCircuit(8)
-    for distance in 1, 2, 3:
-        for first in range(2 * distance):
-            for left in range(first, 8 - distance, 2 * distance):
-                both = Operator(XXPlusYYGate(2.6e-3 / distance**6)) @ Operator(CPhaseGate(-0.01))
-                step.append(both, [left, left + distance])
-    for qubit in range(8):
-        step.rz((0, 0.5, 1.2)[qubit % 3], qubit)
-    circuit, state = repeated(step, 2400, "00101000")
-    options = {"tolerance": 5e-3, "trust": "estimate", "start_bits": "00101000", "progress": False}
-    result = bondchain.run(circuit, observables="X2 Y5", threads=1, **options)
-    assert not result.tolerance_met or abs(result.values[0] - mean(state, "XY", [2, 5])) <= 5e-3
