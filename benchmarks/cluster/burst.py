@@ -128,7 +128,7 @@ def play(options: argparse.Namespace, cluster: Cluster, leader_cores: list[int],
             sum(node.threads > 0 for each in operator.machines() for node in each.nodes) >= options.machines
         ),
     )
-    leading = next(each for each in operator.coordinators() if each.leading)
+    leading = wait_for("a leader", lambda: [each for each in operator.coordinators() if each.leading])[0]
     leader = psutil.Process(leading.processes[0].pid)
     serving = [each for each in leader.children() if each.cmdline() == leader.cmdline()]
     for each in leader, *serving:
@@ -167,6 +167,7 @@ def play(options: argparse.Namespace, cluster: Cluster, leader_cores: list[int],
             stop.set()
 
     done = [each for each in outcomes if each.answered]
+    assert done, f"none of {len(outcomes)} calls was answered: the head has too few cores"
     assert {each.digest for each in done} == {reference_digest(small, SMALL[2])}, "a result is wrong"
     first = outcomes[: RESEARCHERS * options.jobs_each]
     took_s = [each.answered - each.sent for each in done]

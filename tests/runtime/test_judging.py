@@ -3,6 +3,7 @@
 import os
 import signal
 from concurrent.futures import Future
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 from types import SimpleNamespace
@@ -74,10 +75,13 @@ def test_a_frozen_judge_costs_a_climb_only_another_try(tmp_path):
         ada = cluster.user()
         first = ada.client.wait(climb(ada, tmp_path, 0.01))
         leader = psutil.Process(cluster.operator.coordinators()[0].processes[0].pid)
-        judges = [each for each in leader.children() if "bondchain.runtime.workshop" in each.cmdline()]
-        assert judges
-        for each in judges:
-            each.send_signal(signal.SIGSTOP)
+        frozen_count = 0
+        for each in leader.children():
+            with suppress(psutil.NoSuchProcess):  # A compiler may end just now.
+                if "bondchain.runtime.workshop" in each.cmdline():
+                    each.send_signal(signal.SIGSTOP)
+                    frozen_count += 1
+        assert frozen_count
         run = climb(ada, tmp_path, 0.01)
         eventually(lambda: ada.client.status(run, 5).state == "done")
         assert ada.client.result(run).state_digest == first.state_digest

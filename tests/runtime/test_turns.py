@@ -2,6 +2,7 @@
 
 import threading
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -32,6 +33,17 @@ def test_work_that_never_ends_takes_no_place_from_another_owner():
         assert sum(each.running() for each in endless) <= 2
     finally:
         may_end.set()
+
+
+def test_work_that_finds_no_thread_fails_alone_and_may_be_tried_again(monkeypatch):
+    """The leader submits it in a tick, where an error would end the process."""
+    turns, done = OwnersTurns(1, 1), []
+    with monkeypatch.context() as shortage:
+        shortage.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't start new thread")))
+        refused = turns.submit(of("ada"), lambda: done.append("refused"))
+    assert isinstance(refused.exception(0), OSError) and not turns.has_waiting
+    turns.submit(of("ada"), lambda: done.append("again")).result(60)
+    assert done == ["again"]
 
 
 def test_work_that_is_no_longer_wanted_is_stopped_or_never_begun():

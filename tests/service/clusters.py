@@ -66,11 +66,12 @@ class Cluster:
         """Of a one-host cluster. The front is a fork, and so has the same command."""
         (pid,) = [each.pid for each in local.processes(self.folder) if each.role == "coordinator"]
         coordinator = psutil.Process(pid)
-        for child in sorted(coordinator.children(), key=psutil.Process.create_time):
+        forks = []  # For a moment, any child that is being started is one.
+        for child in coordinator.children():
             with suppress(psutil.Error):
-                if child.cmdline() == coordinator.cmdline():
-                    return coordinator, child
-        raise AssertionError("the coordinator has no front")
+                forks += [(child.create_time(), child.pid)] * (child.cmdline() == coordinator.cmdline())
+        assert forks, "the coordinator has no front"
+        return coordinator, psutil.Process(min(forks)[1])
 
     def wait_for_files(self) -> None:
         """A new leader does not know where the runs' files are until the machines have listed them."""

@@ -20,7 +20,7 @@ from bondchain.protocol.leader.term import Term
 from bondchain.schemas.answers import FIRST_TICKET_HEADER, TICKET_HEADER
 from bondchain.schemas.refusals import NotLeader
 
-_FORMAT = re.compile(r"(?P<term>\w+)(-(?P<length>[0-9]{1,18}))?-(?P<number>[0-9]{1,18})")
+_FORMAT = re.compile(r"(?P<term>\w+)(-(?P<length>[0-9]{1,18}))?-(?P<number>[0-9]{1,19})")
 _lock, _last = threading.Lock(), 0
 
 

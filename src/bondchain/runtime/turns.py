@@ -58,11 +58,20 @@ class OwnersTurns:
         watch: Watch | None = None,
         if_stopped: Exception | None = None,
     ) -> Future[T]:
-        """Once the work is not wanted, `watch` is stopped, and the outcome is `if_stopped` or CalledOff."""
+        """Once the work is not wanted, `watch` is stopped, and the outcome is `if_stopped` or CalledOff.
+
+        If no thread can be had for it, the outcome is an OSError at once.
+        """
         outcome: Future[T] = Future()
         with self._lock:
             self._waiting[outcome] = _Errand(sponsor, do, watch or Watch(), if_stopped or CalledOff())
-        self._threads.submit(self._work)
+        try:
+            self._threads.submit(self._work)
+        except (RuntimeError, MemoryError):
+            with self._lock:
+                is_left = self._waiting.pop(outcome, None) is not None  # Or a thread has taken it after all.
+            if is_left:
+                outcome.set_exception(OSError("this coordinator is short of memory for a thread"))
         return outcome
 
     def stop_unwanted(self) -> None:
