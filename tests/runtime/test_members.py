@@ -167,6 +167,17 @@ def test_the_copies_that_pausing_takes_count_against_a_turns_memory(tmp_path, re
     pool.stop()
 
 
+def test_a_worker_that_can_open_no_file_goes_on(tmp_path, request_with_a_heavy_shot):
+    """Only in a turn that takes a while does it look at its memory."""
+    (circuit, _), pool = paused_shot(tmp_path, request_with_a_heavy_shot, 60, 0), MemberPool()
+    outcome = pool.run(circuit, Truncation(32))
+    worker = psutil.Process(pool._idle[0].child.process.pid)
+    worker.rlimit(resource.RLIMIT_NOFILE, (3, 3))
+    assert outcome and pool.run(circuit, Truncation(32))
+    assert pool._idle[0].child.process.pid == worker.pid
+    pool.stop()
+
+
 def test_a_worker_at_any_limit_says_that_it_lacks_memory(tmp_path, monkeypatch, request_with_a_heavy_shot):
     """It may be taking in its order, computing, pausing or replying. None of that may pass for a crash."""
     circuit, paused = paused_shot(tmp_path, request_with_a_heavy_shot, 60, 12e6)

@@ -90,7 +90,7 @@ _own_limit = _OwnLimit()
 
 
 def limit_own_memory(size_bytes: int | None, children_bytes: Callable[[], int] = int) -> None:
-    _own_limit.size_bytes, _own_limit.children_bytes = size_bytes, _or_as_before(children_bytes)
+    _own_limit.size_bytes, _own_limit.children_bytes = size_bytes, or_as_before(children_bytes)
 
 
 def parse_size(text: str) -> int:
@@ -193,7 +193,7 @@ class Budget:
         end_idle_children: Callable[[], None] = lambda: None,
     ) -> None:
         """`share_bytes` is this node's part of `total_bytes`. What its child processes use counts too."""
-        self._share_bytes, self._children_bytes = share_bytes, _or_as_before(children_bytes)
+        self._share_bytes, self._children_bytes = share_bytes, or_as_before(children_bytes)
         self._end_idle_children = end_idle_children
         self._idle_bytes, self._first_address_limit = _resident_bytes(), _address_limit()
         self._allowance_bytes, self._measured_s = 0, 0.0
@@ -403,7 +403,7 @@ def oom_kill_count(root: Path = Path("/")) -> int:
     return 0
 
 
-def _or_as_before(measure: Callable[..., T]) -> Callable[..., T]:
+def or_as_before(measure: Callable[..., T]) -> Callable[..., T]:
     """Measuring opens files. While the process can open none, the last measurement stands."""
     last: dict[tuple[object, ...], T] = {}
 
@@ -418,17 +418,17 @@ def _or_as_before(measure: Callable[..., T]) -> Callable[..., T]:
     return measured
 
 
-@_or_as_before
+@or_as_before
 def _machine_memory() -> Any:
     return psutil.virtual_memory()
 
 
-@_or_as_before
+@or_as_before
 def _own_memory() -> Any:
     return psutil.Process().memory_info()
 
 
-@_or_as_before
+@or_as_before
 def _limited_groups(root: Path) -> list[tuple[int, int]]:
     return list(_cgroups(root))
 

@@ -31,7 +31,7 @@ from bondchain.reference.members import (
 )
 from bondchain.results.arithmetic import Scope
 from bondchain.results.members import ListedCircuit, Paused
-from bondchain.system.memory import free_unused_memory, total_bytes
+from bondchain.system.memory import free_unused_memory, or_as_before, total_bytes
 from bondchain.system.shortage import is_for_lack_of_memory, packed
 
 IDLE_S = 60.0  # Then it ends, and gives its memory back.
@@ -87,8 +87,9 @@ class _Limits:
 
     def __init__(self, parent: Connection) -> None:
         np.ones((256, 256), complex) @ np.ones((256, 256), complex)  # BLAS takes its buffers at first use.
-        self._parent, self._process, self._machine_bytes = parent, psutil.Process(), total_bytes()
-        self._idle, self._inherited = self._process.memory_info(), resource.getrlimit(resource.RLIMIT_AS)
+        self._parent, self._machine_bytes = parent, total_bytes()
+        self._measure = or_as_before(psutil.Process().memory_info)
+        self._idle, self._inherited = self._measure(), resource.getrlimit(resource.RLIMIT_AS)
         self._order, self._end_s, self._look_s, self._has_looked = TurnOrder(), math.inf, 0.0, False
 
     def begin_turn(self, order: TurnOrder) -> None:
@@ -125,7 +126,7 @@ class _Limits:
         resource.setrlimit(resource.RLIMIT_AS, (wanted if soft < 0 else min(wanted, soft), hard))
 
     def _used_bytes(self) -> int:
-        return int(self._process.memory_info().rss - self._idle.rss)
+        return int(self._measure().rss - self._idle.rss)
 
 
 def _run(
