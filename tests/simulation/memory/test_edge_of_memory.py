@@ -141,6 +141,20 @@ def test_a_run_whose_gates_fit_only_in_parts_gets_a_group_that_is_wide_enough(mo
         cluster.finish()
 
 
+def test_a_run_saves_its_last_state_as_it_gives_up_the_members_that_its_gates_needed(monkeypatch):
+    def is_last_state_named():
+        pending = cluster.run.plan.pending_checkpoints if cluster.run and cluster.run.plan else ()
+        return any(each.layer == 10 for each in pending)
+
+    traversed = Request(start_bits="010101", exact_readout=True)
+    with gates_that_fit_only_in_parts(monkeypatch, least_group=2, lost_count=1) as cluster:
+        workload = Workload(6, brickwork(6, 10), traversed, 8, symmetry="U(1)")
+        cluster.submit_workload(workload, Tuning(checkpoint_every_s=1e6))
+        cluster.until(lambda: is_last_state_named() or (cluster.run and cluster.run.phase == "done"), 600)
+        assert is_last_state_named()
+        cluster.finish()
+
+
 @pytest.mark.parametrize("lend", [True, False])
 def test_a_run_whose_gates_fit_no_group_that_it_may_have_is_failed(monkeypatch, lend):
     with gates_that_fit_only_in_parts(monkeypatch, least_group=6 if lend else 2) as cluster:

@@ -38,6 +38,7 @@ from bondchain.protocol.placement.memory import (
     in_order_of,
     is_even,
     rooms_bytes,
+    with_bra,
 )
 from bondchain.protocol.placement.memory_groups import GroupTrials
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
@@ -113,6 +114,7 @@ class Balancer:
         self._regret_s = 0.0
         self._unfilled_s = 0.0  # For so long, idle nodes could have helped its slowest groups.
         self.is_spread = False  # Its cuts are even in bytes, and not in work: see memory.py.
+        self.bra_sizes_bytes: Array | float = 0.0  # By site.
         self._shortages, self._trials = Shortages(program.site_count), GroupTrials()
         self._has_stood_still = False  # The attempt began spread, and no cut has moved since.
         self._first_group_nodes = 0  # If it began spread and with members: how many nodes were fit for those.
@@ -132,7 +134,7 @@ class Balancer:
         A move takes memory too, so only an attempt whose cuts have stood still from its start is proof.
         """
         shortages = self._shortages
-        shortages.note_sizes(chain.sizes_bytes, chain.is_measured)
+        shortages.note_sizes(with_bra(chain.sizes_bytes, self.bra_sizes_bytes), chain.is_measured)
         if workers and chain.is_measured and (is_in_gate or layout.members):
             self._trials.see_large_gate(chain, min(each.memory_bytes for each in workers))
         if self._first_group_nodes and not is_squeezed:
@@ -193,6 +195,10 @@ class Balancer:
         """
         is_off = not self.may_spread or (self.is_reading(chain) and not self.reads_locally)
         if is_off and current and current.members:
+            if self.is_spread:  # Its owners may have no room for the whole state, so the members keep theirs.
+                return self._spread(
+                    chain, list(workers), current, _NO_USE_FOR_MEMBERS, may_have_members=False
+                )
             alone = current.without_members()
             return self.propose(now_s, chain, workers, alone, checkpoint) or Move(alone, _NO_USE_FOR_MEMBERS)
         if current is None:
@@ -426,12 +432,15 @@ class Balancer:
         self.nodes_reason = "it has run out of memory, so it fills all the nodes that it is given alike"
         sizes, workers = self._shortages.sizes, in_order_of(old, workers)
         if forced_by != _FIRST_LAYOUT or not sizes.any():  # Until the sites are loaded, `chain` only guesses.
-            sizes = np.maximum(sizes, chain.sizes_bytes)
+            sizes = np.maximum(sizes, with_bra(chain.sizes_bytes, self.bra_sizes_bytes))
+        if old and old.members and forced_by != _FIRST_LAYOUT and chain.is_measured:
+            # The shortage that led to these members may have been under an earlier leader.
+            self._trials.see_large_gate(chain, min(each.memory_bytes for each in workers))
         groups = self._next_groups(workers, sizes) if may_have_members else None
         if groups:
             self.nodes_reason = "it has run out of memory, so its nodes share its large gates"
         if old and not forced_by:
-            is_wide_enough = groups and old.members and len(old.range_of) >= len(groups.range_of)
+            is_wide_enough = old.members and (not groups or len(old.range_of) >= len(groups.range_of))
             if is_wide_enough or (not groups and not old.members and is_even(old, workers, sizes)):
                 return None
         self._has_stood_still = forced_by == _FIRST_LAYOUT

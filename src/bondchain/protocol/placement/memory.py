@@ -12,7 +12,7 @@ do any with members (memory_groups.py), is the run too large for these nodes.
 import math
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from bondchain.mps.memory import LEAST_SITES_PER_GATE, SITES_PER_GATE
 from bondchain.mps.program import Program
 from bondchain.mps.tensor import Array
+from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.outlook import Outlook
@@ -29,6 +30,7 @@ from bondchain.protocol.placement.partition import TOLERANCE, Partitioner, range
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.readout.memory import LARGE_SITE_ENTRIES
 from bondchain.readout.request import Request, reading_layers
+from bondchain.schemas.shards import Shard
 from bondchain.system.memory import RESERVE_BYTES
 
 LEAST_FOOTPRINT = 2.0  # The sites, and a checkpoint's copy of each.
@@ -141,6 +143,19 @@ def footprint_of(program: Program, request: Request, bra_bytes: int = 0) -> Foot
         kept_of_large_sites=1.5 + 0.5 * request.entropies if request.shots else 1.0,
         bra_bytes=bra_bytes,
     )
+
+
+def sizes_in_files(shards: Iterable[Shard], site_count: int) -> Array:
+    """By site: the mean of those in its file."""
+    sizes = np.zeros(site_count)
+    for shard in shards:
+        sizes[list(shard.sites)] = size_of(shard.file) / max(1, len(shard.sites))
+    return sizes
+
+
+def with_bra(sizes: Array, bra_sizes: Array | float) -> Array:
+    """By site: what a spread run's cuts share out. A bra is held only once, and may be large elsewhere."""
+    return np.asarray(sizes + bra_sizes / LEAST_FOOTPRINT)
 
 
 def most_bytes_per_thread(sizes: Array, layout: Layout, nodes: Sequence[Worker]) -> float:

@@ -25,6 +25,7 @@ from bondchain.protocol.placement.memory import (
     footprint_of,
     most_bytes_per_thread,
     most_state_bytes,
+    sizes_in_files,
     walks_bytes,
     why_too_large,
 )
@@ -78,6 +79,7 @@ class RunController(Controller):
         super().__init__(run, timeline, roster)
         self._program, self._footprint = program, footprint_of(program, request, run.spec.inputs.bra_bytes)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
+        self.balancer.bra_sizes_bytes = sizes_in_files(run.bra_shards, program.site_count)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._checkpoints.interval.recall(run.loss_times)
@@ -496,6 +498,7 @@ class RunController(Controller):
             self._step(RunEvent.NODES_RETURNED)
 
         if self.state is RunState.RUNNING:
+            self._checkpoints.is_urgent |= self._is_about_to_lose_members(plan)
             self._rebalance(draft, plan, reports, workers)
             for pending in draft.plan.pending_checkpoints:
                 if self._keeps_a_leaver_too_long(draft.plan, pending, reports):
@@ -506,6 +509,11 @@ class RunController(Controller):
             draft.record("suspended")
         else:
             self._checkpoints.name_next(draft, reports, self.progress, at_once=True)
+
+    def _is_about_to_lose_members(self, plan: AttemptPlan) -> bool:
+        """Those that it got for their memory, at its last reading. That must not cost it its gates."""
+        has_such = self.balancer.is_spread and bool(plan.layout.members) and not self.progress.reads_locally
+        return has_such and self.progress.front >= self._program.depth - 1
 
     def _may_suspend_without_saving(self, draft: Draft) -> bool:
         run, saved_layer = draft.run, restart_point(draft.saved).layer
