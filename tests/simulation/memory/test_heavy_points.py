@@ -67,7 +67,7 @@ def cluster(monkeypatch):
 
     monkeypatch.setattr(NodeProcess, "_perform", overrunning)
     monkeypatch.setattr(pool, "run", run)
-    monkeypatch.setattr(pool, "compile", lambda point: point.data[::-1], raising=False)
+    monkeypatch.setattr(pool, "compile", lambda point, _: point.data[::-1], raising=False)
     with scene(machine_count=3, coordinator_count=3) as cluster:
         size_bytes = cluster.shape.memory_bytes
         cluster.observer.see_inflicted(OutOfMemory(2 * size_bytes, size_bytes, size_bytes, False))
@@ -162,7 +162,7 @@ def test_a_lost_program_is_not_replaced_by_another(cluster, monkeypatch):
     monkeypatch.setattr(
         pool,
         "compile",
-        lambda point: (
+        lambda point, _: (
             members[0].program_bytes if point.data[::-1] == members[1].program_bytes else point.data[::-1]
         ),
     )
