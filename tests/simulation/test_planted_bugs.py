@@ -11,7 +11,7 @@ from bondchain.protocol.cluster import giving_up, losses
 from bondchain.protocol.cluster.machines import Machines
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.review import Review
-from bondchain.protocol.drafts import JobDraft
+from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.leader import jobs, status
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.node import gates
@@ -362,6 +362,8 @@ def test_a_blame_that_comes_too_soon_is_caught_in_a_scripted_story(monkeypatch):
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     promise, *change = BUGS[bug]
     plant(monkeypatch, *change)
+    if bug.startswith("a list's batch is lost"):  # This guard would stop it before the observer saw any loss.
+        plant(monkeypatch, Draft.has_all_readings.fget, ".issuperset(outline.wanted_members)", " or True")
     first = LADDERS_FROM if "ladder" in bug else LISTS_FROM if bug.startswith("a list") else 0
     first = DYNAMIC_FROM if bug.startswith("a trajectory") else first
     first = SHOTS_FROM if bug.startswith("shots") else first
