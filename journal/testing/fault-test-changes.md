@@ -1485,3 +1485,11 @@ Read by a model that wrote none of them.
 | `tests/runtime/test_trash.py` | Yes: a trash now waits to hear what the store has | As strict. Its disks are under a store with no jobs, so all may go as before. Sizes and assertions are the same, and the crash must still come in each of four renames |
 
 The simulator's operator does not prune into the trash, so only the real clusters and `test_trash.py` cover that.
+
+## A planted bug that a new guard stopped first
+
+"A list's batch is lost: the gap that it leaves is overlooked" was found by no seed any more. A run may now be done only if it has all its members (`Draft.has_all_readings`).
+So the leader stopped at that assertion, and the observer never saw a loss.
+
+The test now lifts that guard too, for this bug alone. Its seeds and the promise that must break are the same.
+A model that did not write the change has read it: it is as strict, since its subject is the observer, which must still catch the loss by itself.

@@ -125,3 +125,10 @@ From the trials of groups and of the climb in the threshold. None of these has a
 - Losses without a trace count as "in a row" until the slowest site has passed the layer that the fastest had reached. In a narrow chain that is 15 layers or more.
 - A gate whose cost is underestimated shows "100% done" for most of its time.
 - The audit's [17 breaches that are open or not proven](long-checks-of-0.4.md#the-audit), of which the four of a damaged reading are mended.
+
+From the tests of the leader's front and of runs at the edge of memory. None of these has a test:
+
+- Through the front, a large upload went at 80 to 92 MiB/s, against 130 to 149 at 37afcbba. A download went at 105 to 119, against 121 to 178. That is one comparison, on shared cores.
+- A climb whose judge cannot start shows no reason in status. From reading.
+- A `MemoryError` in `OwnersTurns._next_turn` can strand a judging. From reading.
+- Members that join in the middle of an attempt do not prevent one more restart.
