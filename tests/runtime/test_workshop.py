@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -11,13 +12,20 @@ from bondchain.runtime import workshop
 from bondchain.runtime.workshop import WorkshopChild
 
 
+def has_ended(pid):
+    """The coordinator does not wait long for its death, which may be slow on a crowded host."""
+    with suppress(psutil.NoSuchProcess):
+        psutil.Process(pid).wait(120)
+    return not psutil.pid_exists(pid)
+
+
 @pytest.mark.parametrize("size_bytes", [1, 2**24])  # The larger does not even fit into the socket.
 def test_a_child_that_is_frozen_is_killed(size_bytes):
     pid = (worker := WorkshopChild(len)).call(os.getpid)
     os.kill(pid, signal.SIGSTOP)
     with pytest.raises(OSError, match="stood still"):
         worker.call(len, bytes(size_bytes))
-    assert not psutil.pid_exists(pid)
+    assert has_ended(pid)
 
 
 def test_a_child_that_waits_for_ever_is_killed(monkeypatch):
@@ -25,7 +33,7 @@ def test_a_child_that_waits_for_ever_is_killed(monkeypatch):
     monkeypatch.setattr(workshop, "MOTIONLESS_S", 0.5)
     with pytest.raises(OSError, match="stood still"):
         worker.call(time.sleep, 3600)
-    assert not psutil.pid_exists(pid)
+    assert has_ended(pid)
 
 
 def test_a_child_that_computes_is_left_to_it(monkeypatch):
