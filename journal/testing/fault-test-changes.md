@@ -1493,3 +1493,8 @@ So the leader stopped at that assertion, and the observer never saw a loss.
 
 The test now lifts that guard too, for this bug alone. Its seeds and the promise that must break are the same.
 A model that did not write the change has read it: it is as strict, since its subject is the observer, which must still catch the loss by itself.
+
+## An open bug that did not show
+
+On a crowded host, `restart_changes_the_progress_of_a_list` counted the same gates before and after the restart, and its strict expected failure failed the suite.
+Its bug is still open: whether it shows depends on which groups of shots were done. Any script with a real cluster can miss its bug so, and only those without one are strict now.

@@ -5,8 +5,8 @@
 A script prints `BUG: ...` and exits with 1 while its bug is there, and prints `ok: ...` once it is gone, or
 with `--control`, which leaves the trigger out. Anything else means that it could not set its scene.
 
-A script that passes fails the suite, unless it has the line `RACE`. One that sets no scene is skipped, as its
-cluster may have been starved, unless it has the line `DETERMINISTIC`.
+A script with the line `DETERMINISTIC` fails the suite if it passes, or if it sets no scene. Any other may do
+both: on a real cluster, timing decides whether a bug shows.
 """
 
 import os
@@ -23,7 +23,6 @@ import pytest
 HERE = Path(__file__).parent
 SCRIPTS = sorted(HERE.glob("*/*.py"))
 DETERMINISTIC = "# It runs no cluster, so it must always set its scene."
-RACE = "# The bug needs a race to be won, so the expected failure is not strict."
 LIMIT_S, CLEAN_UP_S = 110, 8  # So none takes over two minutes, however crowded the host is.
 
 
@@ -73,7 +72,7 @@ def play(script):
 
 def case_of(script):
     text = script.read_text()
-    mark = pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=RACE not in text)
+    mark = pytest.mark.xfail(reason="an open bug", raises=AssertionError, strict=DETERMINISTIC in text)
     return pytest.param(script, DETERMINISTIC in text, marks=mark, id=f"{script.parent.name}/{script.stem}")
 
 
