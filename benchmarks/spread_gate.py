@@ -25,7 +25,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.spread.bundles import Gathering, cut
 from bondchain.mps.spread.header import spread_out
 from bondchain.mps.spread.part import Part
-from bondchain.mps.spread.plan import Chosen, Finished, Setback, plan_gate
+from bondchain.mps.spread.plan import Directions, Finished, Setback, plan_gate
 from bondchain.mps.spread.timing import Hand
 from bondchain.mps.writer import write_program
 
@@ -82,8 +82,11 @@ class Machines:
     def follow(self, outcome) -> None:
         if isinstance(outcome, Finished):
             self.finished = outcome
-        for choice in outcome.choices if isinstance(outcome, Chosen) else ():
-            self.parts[choice.name].take_choice(choice)
+        if isinstance(outcome, Directions):
+            for choice in outcome.choices:
+                self.parts[choice.name].take_choice(choice)
+            for allotment in outcome.allotments:
+                self.parts[allotment.name].take_allotment(allotment)
         if outcome == Setback.DEAL_AGAIN:
             deal, took_s = self.timed("owner", self.gate.deal, self.hands, next(self.serials))
             self.now_s, self.parts = self.now_s + took_s, {order.name: Part(order) for order in deal.orders}

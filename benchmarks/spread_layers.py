@@ -27,9 +27,10 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.spread import part as part_module
 from bondchain.mps.spread.header import Bundle, BundleName, SiteHeader, Spread
-from bondchain.mps.spread.orders import PartAction, PartWeighed
+from bondchain.mps.spread.orders import PartAction, PartWeighed, PartWritten
 from bondchain.mps.spread.part import Part
-from bondchain.mps.spread.plan import Chosen, Finished, plan_gate
+from bondchain.mps.spread.plan import Directions, Finished, plan_gate
+from bondchain.mps.spread.steps import Computation
 from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import BlockTensor, Pattern
 from bondchain.mps.writer import write_program
@@ -43,7 +44,7 @@ WARMING_LAYERS = 2
 SPREADS = {"u1": (1.85,), "two_charges": (1.35, 1.35)}  # The standard deviation of each charge on a bond.
 
 
-class NoArithmetic(part_module._Computation):
+class NoArithmetic(Computation):
     def take_blocks(self, given):
         pass
 
@@ -51,7 +52,7 @@ class NoArithmetic(part_module._Computation):
         return PartWeighed(self._order.name, self._times, b"", b"\0", b"")
 
     def _act(self, action, given, numbers):
-        return [numbers, numbers] * (action == PartAction.WRITE)
+        return [numbers, numbers] * (action in (PartAction.WRITE, PartAction.WRITE_SHEAF))
 
 
 class Links:
@@ -227,10 +228,12 @@ class Chain:
             return
         if isinstance(report, PartWeighed):
             report = replace(report, weighings=self._weighings(gate, report.name))
-        else:
+        elif isinstance(report, PartWritten):
             del self.parts[report.name]
         match gate.take(report):
-            case Chosen(choices):
+            case Directions(choices, allotments):
+                for allotment in allotments:
+                    self.parts[allotment.name][0].take_allotment(allotment)
                 for choice in choices:
                     self.parts[choice.name][0].take_choice(choice)
             case Finished(left, right):
@@ -283,7 +286,7 @@ def main() -> None:
     print("|---" * 6 + "|")
     for kind, gbit in product(options.kinds, options.gbit):
         chain = Chain(kind, options.machines or USUAL_MACHINES[kind], gbit, options)
-        with patch.object(part_module, "_Computation", NoArithmetic):
+        with patch.object(part_module, "Computation", NoArithmetic):
             layer_s = chain.run()
         computing_s = chain.spent.total() / len(chain.spent) / len(chain.speeds)
         gate_bytes = chain.links.carried_bytes / sum(map(len, chain.ends_s.values()))

@@ -2,7 +2,8 @@
 
     member ── Standing ────> owner      How fast and how busy it is.
            <─ Compute ─────             Its parts of one gate.
-           ── PartReport ──>            A part is weighed, or written, or has failed a check.
+           ── PartReport ──>            A part is weighed, free or written, or has failed a check.
+           <─ FindSheaves ─             Which vectors a part is to find next.
            <─ WriteParts ──             What the gate keeps,
            <─ Drop ────────             or that this try is over.
 
@@ -24,7 +25,7 @@ from msgspec import Struct
 from bondchain.mps.site import Site
 from bondchain.mps.spread.bundles import Excerpt
 from bondchain.mps.spread.header import BundleName, SiteHeader, Spread
-from bondchain.mps.spread.orders import PartChoice, PartName, PartOrder, Report, SharedRows
+from bondchain.mps.spread.orders import Allotment, PartChoice, PartName, PartOrder, Report, SharedRows
 from bondchain.mps.tensor import Array
 from bondchain.readout.by_blocks import Term
 
@@ -93,6 +94,10 @@ class WriteParts(_Payload, frozen=True):
     choices: tuple[PartChoice, ...]
 
 
+class FindSheaves(_Payload, frozen=True):
+    allotments: tuple[Allotment, ...]
+
+
 class Drop(_Payload, frozen=True):
     name: TryName
 
@@ -150,4 +155,4 @@ class Knock(_Payload, frozen=True):
 Carrier = Blocks | SliceRows
 GroupPayload = (
     Standing | Compute | PartReport | WriteParts | Drop | FetchBlocks | Carrier | Release | Gather | Knock
-) | (ReadTerms | TermRows)
+) | (FindSheaves | ReadTerms | TermRows)

@@ -14,7 +14,8 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.spread.bundles import Gathering
 from bondchain.mps.spread.orders import PartName
-from bondchain.mps.spread.part import Made, PartStep
+from bondchain.mps.spread.part import PartStep
+from bondchain.mps.spread.steps import Made
 from bondchain.mps.tensor import Array
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
 from bondchain.mps.watch import Watch

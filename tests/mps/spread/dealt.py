@@ -15,7 +15,7 @@ from bondchain.mps.spread.components import FIRST_SHARED, GatePart, Merging
 from bondchain.mps.spread.header import spread_out
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.spread.part import Part
-from bondchain.mps.spread.plan import Chosen, Finished, Setback, plan_gate
+from bondchain.mps.spread.plan import Finished, Setback, plan_gate
 from bondchain.mps.spread.timing import Hand
 from tests.mps.oracles import program_of
 
@@ -118,7 +118,10 @@ class Group:
                 assert named == {key: entries.nbytes for key, entries in written.items()}
                 self.held |= written
                 return outcome
-            for choice in outcome.choices if isinstance(outcome, Chosen) else ():
+            choices, allotments = outcome or ([], [])
+            for own in allotments:
+                events.append((parts[own.name], partial(parts[own.name].take_allotment, over_the_wire(own))))
+            for choice in choices:
                 other = parts[choice.name]
                 self.seen[choice.tally, other.order.terms.is_single, other.order.terms.slice_count > 1] += 1
                 events.append((other, partial(other.take_choice, over_the_wire(choice))))

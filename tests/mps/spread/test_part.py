@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import watching
-from bondchain.mps.spread.orders import PartAction
+from bondchain.mps.spread.orders import PartAction, PartWritten
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import plan_gate
 from bondchain.mps.watch import Stopped, Watch
@@ -26,7 +26,7 @@ GATES = {
 
 
 def recorded(make, node_count, precision):
-    """The order of a part on a node that holds nothing, and the rows and the choice that it is sent."""
+    """The order of a part on a node that holds nothing, and all else that it is sent."""
     group, (program, *sites) = Group(1), as_program(make())
     gate = plan_gate(
         program, *map(group.spread, sites), Truncation(len(sites[1].schmidt), precision=precision)
@@ -35,27 +35,34 @@ def recorded(make, node_count, precision):
     with (
         patch.object(Part, "take_rows", autospec=True, side_effect=Part.take_rows) as rows,
         patch.object(Part, "take_choice", autospec=True, side_effect=Part.take_choice) as choices,
+        patch.object(Part, "take_allotment", autospec=True, side_effect=Part.take_allotment) as allotments,
     ):
         group.run_try(gate, orders)
-    own = [
-        [c.args[1] for c in mock.call_args_list if c.args[0].order == orders[0]] for mock in (rows, choices)
-    ]
-    return group, orders[0], own[0], own[1][0]
+    mocks = rows, choices, allotments
+    own = [[c.args[1] for c in mock.call_args_list if c.args[0].order == orders[0]] for mock in mocks]
+    return group, orders[0], own[0], own[1][0], own[2]
 
 
-def replay(group, order, all_rows, choice):
-    """Each input comes as early as it can, and what the part sends stays until it next has to wait."""
-    part, made = Part(order), []
+def replay(group, order, all_rows, choice, allotments):
+    """Each input comes as early as it can, but for the choice, which waits for the early sheaves.
+
+    What the part sends stays until it next has to wait.
+    """
+    part, made, bundles = Part(order), [], {}
     for excerpt in order.excerpts:
         part.take_blocks(excerpt.number, group.fetched(excerpt))
-    part.take_choice(choice)
     for action in PartAction.MERGE, PartAction.SQUARE, PartAction.FIND:
         for rows in (rows for rows in all_rows if rows.action == action):
             part.take_rows(replace(rows, numbers=rows.numbers.copy()))
+        for allotment in allotments * (action == PartAction.SQUARE):
+            part.take_allotment(allotment)
+        if action == PartAction.FIND:
+            part.take_choice(choice)
         made = made[-1:]
         while step := part.next_step():
             made.append(step.run(1))
-    return made[-1]
+            bundles |= made[-1].bundles
+    return made[-1]._replace(bundles=bundles)
 
 
 @pytest.mark.parametrize("precision", ["double", "auto"])
@@ -64,7 +71,8 @@ def replay(group, order, all_rows, choice):
 def test_a_part_touches_no_more_memory_than_its_order_says_and_about_half_at_least(name, precision):
     group, order, *inputs = recorded(*GATES[name], precision)
     peak = peak_of(partial(replay, group, order, *inputs))
-    assert len(peak.result.bundles) == 2 and bool(order.waves) == (name == "waves")
+    assert isinstance(peak.result.report, PartWritten) and peak.result.bundles
+    assert bool(order.waves) == (name == "waves")
     assert peak.touched_bytes <= order.memory_bytes + UNCOUNTED_BYTES
     assert order.memory_bytes <= 2.2 * peak.touched_bytes + ROUNDING_BYTES
 

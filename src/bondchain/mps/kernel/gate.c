@@ -380,7 +380,7 @@ static bool find_left(const Gate *g, const Component *c, Part *part) {
     s->left = take_matrix(&work, c->rows, c->kept);
     multiply(work, s->left, SET, s->matrix, conjugated(s->vectors));
     if (IS_SINGLE && !are_weights_resolved(work, g, s)) return false;
-    if (!s->slice.count && has_residual(g, c, c->kept))
+    if (!s->is_sheaf && has_residual(g, c, c->kept))
         tally_residual(work, (Residual){s->matrix, s->left, s->vectors, part->tallies});
     if (g->tally == KEPT_WEIGHTS) tally_kept(work, part);
     if (s->origins) send_rows(work, s->vectors, s->origins);

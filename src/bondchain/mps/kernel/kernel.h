@@ -163,7 +163,7 @@ INLINE Size panel_height(Size rows) { return ROUND_UP(rows, 8) + 1; } /* With th
 INLINE double *panel_at(Panels z, Size p) { return z.entries + p * z.height * PANEL_WIDTH; }
 
 void find_eigenvalues(Work work, const Tridiagonal *t, Size start, Size stop, double *descending);
-bool find_eigenvectors(Work, const Tridiagonal *, const double *values, Size count, Panels);
+bool find_eigenvectors(Work, const Tridiagonal *, const double *values, Size known, Size count, Panels);
 
 /* ---- Gates and products, as module.c asks for them ---- */
 
@@ -221,7 +221,9 @@ typedef struct {
     int32_t lists[]; /* The part's components, each named by its first strip. Then what it probes. */
 } Terms;             /* As spread/part.py packs them. */
 
-typedef enum { MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, FIND, WRITE, TAKE_VECTORS, CHECK, WEIGH_WAVE } Action;
+typedef enum {
+    MERGE, TAKE_MERGED, SQUARE, TAKE_SQUARED, WEIGH, FIND, WRITE, TAKE_VECTORS, CHECK, WEIGH_WAVE, CHOOSE, WRITE_SHEAF
+} Action;
 typedef struct {
     Action action;
     const void *given; /* part.c says what these two hold for each action. */

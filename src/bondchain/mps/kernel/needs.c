@@ -141,7 +141,7 @@ static Needs needs_in_place(const Demand *d, Needs direct) {
     Size left_padding = 0, right_padding = 0;
     for (Size i = 0; i < d->plan->count; i++) {
         const Component *c = d->plan->order[i];
-        gap = MAX(gap, MAX(c->weighing_doubles, filled + writing_doubles(c, d->route, c->count)));
+        gap = MAX(gap, MAX(c->weighing_doubles, MAX(0, filled) + writing_doubles(c, d->route, c->count)));
         filled += results_doubles(c, c->count) - c->lasting_doubles;
         left_padding += 2 * 2 * 64 * c->rows, right_padding += 2 * 2 * 64 * c->columns;
     }
@@ -178,13 +178,17 @@ static Needs needs_of_part(const Demand *d) {
     return is_large_gate(direct) && (in_place.bytes < direct.bytes || forced_manner) ? in_place : direct;
 }
 
-/* A slice still needs its matrix once it has written its share of the sites. */
+INLINE Size widest_sheaf(const Component *c, Size slice_count) {
+    return MIN(c->count, DIVIDE_UP(c->count, slice_count * STRIP_COLUMNS) * STRIP_COLUMNS);
+}
+
+/* A slice keeps its matrix and its real eigenvectors from sheaf to sheaf, and may come to write all of them. */
 static Needs needs_of_slice(const Demand *d, Size slice_count) {
     const Component *c = d->plan->components;
     Needs needs = needs_directly(d);
-    needs.gap_doubles += side_of(c); /* Its own weights. */
-    Size kept = MIN(c->count, DIVIDE_UP(c->count, slice_count * STRIP_COLUMNS) * STRIP_COLUMNS);
-    needs.bytes = bytes_with_sites(d, needs) - (c->count - kept) * (c->rows + c->columns) * sizeof(Complex);
+    Size of_sheaf = side_of(c) + writing_doubles(c, d->route, widest_sheaf(c, slice_count));
+    needs.gap_doubles = MAX(needs.gap_doubles, eigenvectors_doubles(c->columns, c->count) + of_sheaf);
+    needs.bytes = bytes_with_sites(d, needs);
     return needs;
 }
 

@@ -5,7 +5,7 @@
  * the next. Its old sites need only the blocks that reach them, and it writes *bundles* in place of new sites.
  *
  * One large component can go to several machines, each with a *slice* of its products. They exchange rows of its
- * matrix and of its Gram matrix. Each then reduces the whole, and finds its own strips of the vectors.
+ * matrix and of its Gram matrix. Each then reduces the whole, and finds some sheaves of the vectors (sheaves.c).
  * Components that are made of the same products, as the two of Z2 are, can be merged together in the same way.
  *
  *     action          given                                  numbers
@@ -15,15 +15,17 @@
  *     TAKE_SQUARED    the same                               has them
  *     WEIGH_WAVE      a flag for each component
  *     WEIGH                                                  receives a `Weighing` for each component, and the images
- *     FIND            a `Choice`                             receives the slice's vectors, unless it is empty
- *     WRITE           the same                               receives the tallies, if it asks for any
- *     TAKE_VECTORS    the index of a slice                   has that one's vectors
- *     CHECK                                                  receives the tallies
+ *     FIND            a `Sheaf`                              receives its vectors
+ *     TAKE_VECTORS    the same                               has them
+ *     WRITE           a `Choice`                             receives the tallies, if it asks for any
+ *     CHOOSE          the same
+ *     WRITE_SHEAF     a `Sheaf`                              has its vectors
+ *     CHECK           a `Checker`                            receives the tallies
  *
- * Actions come in this order. Only slices take SQUARE, FIND and what belongs to those, and they have no waves.
+ * Actions come in this order, up to WEIGH. Only slices take SQUARE, and they have no waves. In place of WRITE they
+ * take CHOOSE, any FIND and WRITE_SHEAF, then TAKE_VECTORS for all sheaves if they check, and last CHECK.
  * The first five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE and MERGE
- * read only what reaches their own components or rows, so other blocks need not have come. The last two actions
- * need the vectors of all slices. */
+ * read only what reaches their own components or rows, so other blocks need not have come. */
 
 typedef struct {
     double count, is_by_gram, weight, rest;
@@ -39,10 +41,10 @@ typedef struct {
     GatePart handle;
     Gate gate;
     Plan all; /* Of all components that its blocks reach. */
-    Slice slice;
-    Split whole; /* A slice's component with all its kept vectors, once its own split has only some. */
+    Size slice_count; /* 0 unless it is a slice. */
+    Size found_count; /* Of a slice's real eigenvectors, which begin its gap. */
     Work gap;
-    bool is_sound, is_set_out, is_open;
+    bool is_sound, is_set_out, is_open, is_weighed, is_chosen, is_checking;
     Errand errand;
     Route result;
 } PartUnderWay;
@@ -148,7 +150,7 @@ static bool take_choice(Gate *g, Errand e) {
     if (choice->tally < NO_TALLY || choice->tally > (g->settings.compensates ? KEPT_WEIGHTS : LOST_WEIGHTS)) return false;
     g->kept_weight = choice->kept_weight, g->tally = choice->tally;
     for (Size k = 0; k < g->plan.count; k++) {
-        if (choice->kept[k] < 0 || choice->kept[k] > g->parts[k].split.count) return false;
+        if (choice->kept[k] < g->parts[k].split.early_count || choice->kept[k] > g->parts[k].split.count) return false;
         g->plan.components[k].kept = choice->kept[k];
     }
     return true;
@@ -171,84 +173,7 @@ static Route write_part(Work gap, Gate *g, Errand e) {
     return give_tallies(g, e.numbers), found;
 }
 
-/* ---- The second stage of a slice ---- */
-
-INLINE Size own_count(Slice s) {
-    Size rounds = s.kept / (s.count * STRIP_COLUMNS), rest = s.kept - whole_column(s, rounds * STRIP_COLUMNS);
-    return rounds * STRIP_COLUMNS + MAX(0, MIN(rest, STRIP_COLUMNS));
-}
-
-/* From here on, the component keeps only the slice's states. Its weights and vectors begin the gap. */
-static Route find_slice(PartUnderWay *p, Errand e) {
-    Gate *g = &p->gate;
-    Component *c = g->plan.components;
-    Split *s = &g->parts->split;
-    if (!take_choice(g, e)) return MISFIT;
-    p->slice.kept = c->kept, p->whole = *s, s->slice = p->slice, c->kept = own_count(p->slice);
-    if (!c->kept || (e.number_bytes && e.number_bytes != c->columns * c->kept * (Size)sizeof(Complex))) return MISFIT;
-    Work work = p->gap;
-    s->weights = take_doubles(&work, c->kept);
-    for (Size j = 0; j < c->kept; j++) s->weights[j] = p->whole.weights[whole_column(p->slice, j)];
-    g->parts->passing = work;
-    if (!find_vectors(&work, s, g->out.route, c->kept)) return NO_ROUTE_PASSED;
-    if (e.number_bytes) copy(work, view(e.numbers, 0, c->columns, c->kept, c->kept), 1, s->vectors);
-    return SUCCESS;
-}
-
-static Route write_slice(Gate *g, Errand e) {
-    Component *c = g->plan.components;
-    Part *part = g->parts;
-    if (!has_room_for_tallies(g, e)) return MISFIT;
-    memset(part->tallies, 0, 8 * c->rows);
-    if (!find_left(g, c, part)) return NO_ROUTE_PASSED;
-    Size sector_count = measure_sites(&g->plan, &g->out.left, &g->out.right);
-    if (!make_site(g, false, sector_count) || !make_site(g, true, sector_count)) return OUT_OF_MEMORY;
-    write_left(part->passing, g, c, &part->split), write_right(part->passing, g, c, &part->split);
-    return give_tallies(g, e.numbers), SUCCESS;
-}
-
-/* All the vectors take the place of the slice's own. Returns the rest of the gap. */
-static Work take_all_vectors(PartUnderWay *p) {
-    Work work = p->gap;
-    p->whole.vectors = take_matrix(&work, p->whole.matrix.columns, p->slice.kept);
-    return work;
-}
-
-static Route take_vectors(PartUnderWay *p, Errand e) {
-    if (e.given_bytes != sizeof(Size)) return MISFIT;
-    Slice other = {*(const Size *)e.given, p->slice.count, p->slice.kept};
-    if (other.index < 0 || other.index >= other.count) return MISFIT;
-    Size n = p->whole.matrix.columns, count = own_count(other);
-    if (e.number_bytes != n * count * (Size)sizeof(Complex)) return MISFIT;
-    Work work = take_all_vectors(p);
-    for (Size j = 0; j < count; j += STRIP_COLUMNS) {
-        Size width = MIN(STRIP_COLUMNS, count - j);
-        copy(work, block(p->whole.vectors, 0, whole_column(other, j), n, width), 1, view(e.numbers, j, n, width, count));
-    }
-    return SUCCESS;
-}
-
-/* The first slice runs the whole gate's probe. No row's residual can be found from only some of the vectors, so
- * if that is wanted, each slice that keeps any tallies its share of the rows. */
-static Route check_slices(PartUnderWay *p, Errand e) {
-    Gate *g = &p->gate;
-    const Component *c = g->plan.components;
-    Slice slice = p->slice;
-    if (!has_room_for_tallies(g, e)) return MISFIT;
-    Work work = take_all_vectors(p);
-    if (slice.index == 0 && !passes_probe(work, &p->whole)) return NO_ROUTE_PASSED;
-    Size slice_count = MIN(slice.count, DIVIDE_UP(slice.kept, STRIP_COLUMNS));
-    Size tile_count = DIVIDE_UP(c->rows, RESIDUAL_ROWS);
-    Size top = tile_count * slice.index / slice_count * RESIDUAL_ROWS;
-    Size bottom = MIN(c->rows, tile_count * (slice.index + 1) / slice_count * RESIDUAL_ROWS);
-    if (has_residual(g, c, slice.kept) && top < bottom) {
-        Matrix rows = block(p->whole.matrix, top, 0, bottom - top, c->columns);
-        Matrix left = take_matrix(&work, rows.rows, slice.kept);
-        multiply(work, left, SET, rows, conjugated(p->whole.vectors));
-        tally_residual(work, (Residual){rows, left, p->whole.vectors, g->parts->tallies + top});
-    }
-    return give_tallies(g, e.numbers), SUCCESS;
-}
+#include "sheaves.c"
 
 /* ---- Calls ---- */
 
@@ -257,16 +182,14 @@ static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
     const Component *c = p->gate.plan.components;
     bool is_in_pieces = p->gate.is_merged_in_pieces;
     if (!p->is_sound) return false;
+    if (p->is_weighed) return may_follow_weighing(p, e.action);
     if (e.action == WEIGH_WAVE)
-        return !p->slice.count && !p->is_open && !is_in_pieces && e.given_bytes == p->gate.plan.count;
+        return !p->slice_count && !p->is_open && !is_in_pieces && e.given_bytes == p->gate.plan.count;
     if (e.action == MERGE) return p->gate.plan.count == 1 && !p->is_open && !p->gate.has_waves;
     if (e.action == TAKE_MERGED) return is_in_pieces && !p->is_open && e.given_bytes == c->rows;
-    if (e.action != WEIGH && e.action != WRITE && !p->slice.count) return false;
-    if (e.action < WEIGH && e.given_bytes != c->columns) return false;
-    if (!p->is_open) return e.action == SQUARE || e.action == WEIGH;
-    if (e.action == last) return e.action < WEIGH || e.action == TAKE_VECTORS;
-    if (e.action == SQUARE || e.action == WEIGH) return last < e.action;
-    return e.action == last + 1 || (!p->slice.count && last == WEIGH && e.action == WRITE);
+    if (e.action >= WEIGH) return e.action == WEIGH;
+    if (!p->slice_count || e.given_bytes != c->columns) return false;
+    return p->is_open ? last <= e.action : e.action == SQUARE;
 }
 
 static Route take_action(PartUnderWay *p, Errand e) {
@@ -280,11 +203,13 @@ static Route take_action(PartUnderWay *p, Errand e) {
     if (e.action == SQUARE) square_rows(p->gap, g, e.given);
     switch (e.action) {
     case MERGE: return merge_piece(p->gap, p, e);
-    case WEIGH: return weigh_part(p->gap, g, e);
-    case FIND: return find_slice(p, e);
-    case WRITE: return p->slice.count ? write_slice(g, e) : write_part(p->gap, g, e);
-    case TAKE_VECTORS: return take_vectors(p, e);
-    case CHECK: return check_slices(p, e);
+    case WEIGH: return p->is_weighed = true, weigh_part(p->gap, g, e);
+    case FIND: return find_sheaf(p, e);
+    case WRITE: return p->is_chosen = true, write_part(p->gap, g, e);
+    case CHOOSE: return p->is_chosen = true, choose_for_slice(g, e);
+    case WRITE_SHEAF: return write_sheaf(p, e);
+    case TAKE_VECTORS: return p->slice_count ? take_vectors(p, e) : take_early_vectors(p, e);
+    case CHECK: return check_sheaves(p, e);
     default: return exchange_rows(p->gap, e, e.action < SQUARE ? g->parts->split.matrix : g->parts->split.gram);
     }
 }
@@ -295,7 +220,7 @@ static void errand_task(Work work, void *input, Size unused) {
     p->result = take_action(p, p->errand);
 }
 
-/* Once an errand has failed on its way, so do all later ones. */
+/* Once an errand has failed on its way, so do all later ones. But vectors that cannot be found may not be kept. */
 static Outcome run_errand(GatePart *handle, Errand e) {
     PartUnderWay *p = (PartUnderWay *)handle;
     Gate *g = &p->gate;
@@ -309,6 +234,7 @@ static Outcome run_errand(GatePart *handle, Errand e) {
     handle->scratch = swap_scratch((Scratch){0});
     end_work(), swap_scratch(of_thread);
     if ((p->result = route < NO_ROUTE_PASSED ? SUCCESS : route) == SUCCESS) return g->out;
+    if (route == NO_ROUTE_PASSED && e.action == FIND) p->result = SUCCESS;
     return free_data(g->out.left.data), free_data(g->out.right.data), (Outcome){route};
 }
 
@@ -323,12 +249,6 @@ static bool narrow_plan(Plan *plan, const Terms *t) {
     return plan->count == t->component_count;
 }
 
-/* A smaller component's products are rounded in another way if they are narrow (product.c). */
-INLINE bool can_be_sliced(const Plan *plan, Route route) {
-    const Component *c = plan->components;
-    return plan->count == 1 && route == BY_GRAM && c->columns > DIRECT_UNTIL && !is_wide(c->rows, c->columns);
-}
-
 /* This only plans. Returns NULL if memory ran out. If the terms do not fit the sites, every errand fails. */
 GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const Terms *t) {
     PartUnderWay *p = calloc(1, sizeof *p);
@@ -340,13 +260,13 @@ GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const T
     if (!make_plan(&g->plan, left.table, right.table, matrix)) return free(p), NULL;
     if (!make_plan(&p->all, left.table, right.table, matrix)) return free(g->plan.strips), free(p), NULL;
     g->plan.makes_bundles = true;
-    if (t->slice_count > 1) p->slice = (Slice){t->slice, t->slice_count};
-    p->is_sound = narrow_plan(&g->plan, t) && (!p->slice.count || can_be_sliced(&g->plan, t->route));
+    if (t->slice_count > 1) p->slice_count = t->slice_count;
+    p->is_sound = narrow_plan(&g->plan, t) && (!p->slice_count || (g->plan.count == 1 && has_sheaves(g->plan.components, t->route)));
     p->is_sound &= t->probed_count == g->plan.row_strip_count + g->plan.strip_count;
     p->is_sound &= left.is_single == IS_SINGLE && right.is_single == IS_SINGLE;
     count_and_order(g);
     Demand demand = demand_of(g, t->route);
-    g->needs = p->is_sound && p->slice.count ? needs_of_slice(&demand, p->slice.count) : needs_of_part(&demand);
+    g->needs = p->is_sound && p->slice_count ? needs_of_slice(&demand, p->slice_count) : needs_of_part(&demand);
     Size scratch_bytes = work_bytes(g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles, g->task_doubles);
     p->handle = (GatePart){run_errand, g->needs.bytes, scratch_bytes, .plan_memory = {g->plan.strips, p->all.strips}};
     return &p->handle;

@@ -14,12 +14,12 @@
 
 extern int spoiled_routes; /* For tests: so many of the first routes give wrong vectors. */
 
-/* The strips of a large component's `kept` vectors can be dealt out to `count` machines. See part.c. */
+/* The strips of a large component's vectors can be dealt out in turn to `count` sheaves. See sheaves.c. */
 typedef struct {
-    Size index, count, kept;
+    Size index, count;
 } Slice;
 
-/* Which of all kept vectors is this one of a slice. */
+/* Which of all those vectors is this one of a sheaf. */
 INLINE Size whole_column(Slice s, Size j) {
     return (j / STRIP_COLUMNS * s.count + s.index) * STRIP_COLUMNS + j % STRIP_COLUMNS;
 }
@@ -40,7 +40,9 @@ typedef struct {
     double *eigenvalues;
     Matrix wide; /* If this has rows, it has the same weights and vectors, and its other side was reduced. */
     Matrix gram; /* Of a matrix that is not wide. Slices may have filled it beforehand. */
-    Slice slice; /* If this has a count, only those vectors are found. */
+    const Real *early;            /* Its first vectors, if a part has found them before the choice. */
+    Size early_count, early_down; /* These three and the next are for sheaves.c. */
+    bool is_sheaf;                /* It has only some of the kept vectors. */
 } Split;
 
 /* A Gram matrix whose diagonal descends is *graded*, and Householder's reduction then blurs each eigenvalue
@@ -93,19 +95,23 @@ static bool weights_by_gram(Work *kept, const Work *work, Split *s, Matrix gram)
     return true;
 }
 
+INLINE Panels take_panels(Work *work, Size rows, Size columns) {
+    Size count = DIVIDE_UP(columns, PANEL_WIDTH), height = panel_height(rows);
+    Panels z = {take_doubles(work, count * height * PANEL_WIDTH), height};
+    return z.reach = (Size *)take_doubles(work, count), z;
+}
+
+INLINE Panels panels_from(Panels z, Size column) {
+    return (Panels){panel_at(z, column / PANEL_WIDTH), z.height, z.reach + column / PANEL_WIDTH};
+}
+
 /* Find only those eigenvectors that are kept. */
 static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
-    Size kept = s->slice.count ? s->slice.kept : vectors.columns;
-    Size count = DIVIDE_UP(kept, PANEL_WIDTH), height = panel_height(vectors.rows);
-    Panels z = {take_doubles(&work, count * height * PANEL_WIDTH), height};
-    z.reach = (Size *)take_doubles(&work, count);
-    if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, kept, z)) return false;
-    for (Size p = 0; s->slice.count && p * PANEL_WIDTH < vectors.columns; p++) {
-        Size source = whole_column(s->slice, p * PANEL_WIDTH) / PANEL_WIDTH;
-        z.reach[p] = z.reach[source];
-        memmove(panel_at(z, p), panel_at(z, source), z.reach[p] * PANEL_WIDTH * sizeof(double));
-    }
-    transform_back(work, &s->reduction, z, vectors);
+    Size n = vectors.rows, kept = vectors.columns, early = s->early_count;
+    Panels z = take_panels(&work, n, kept);
+    if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, 0, kept, z)) return false;
+    if (early) copy(work, block(vectors, 0, 0, n, early), 1, view(s->early, 0, n, early, s->early_down));
+    if (early < kept) transform_back(work, &s->reduction, panels_from(z, early), block(vectors, 0, early, n, kept - early));
     return true;
 }
 
@@ -308,6 +314,11 @@ static void restore_lengths(Work work, Matrix vectors) {
     scale_columns(work, vectors, factors);
 }
 
+INLINE void finish_vectors(Work work, Matrix vectors, Route route) {
+    if (IS_SINGLE) restore_lengths(work, vectors);
+    if ((int)route < spoiled_routes) *vectors.first.re += 1e-6;
+}
+
 /* Returns false if they fail a check. */
 static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     Matrix found = block(s->vectors, 0, 0, s->matrix.columns, kept);
@@ -316,7 +327,5 @@ static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     if (!s->is_by_gram) copy(*work, s->vectors, 1, found); /* The probe reads along its rows. */
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))
         return false;
-    if (IS_SINGLE) restore_lengths(*work, s->vectors);
-    if ((int)route < spoiled_routes) *s->vectors.first.re += 1e-6;
-    return s->slice.count || passes_probe(*work, s); /* Slices are probed together: see part.c. */
+    return finish_vectors(*work, s->vectors, route), passes_probe(*work, s);
 }

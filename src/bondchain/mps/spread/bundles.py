@@ -14,7 +14,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.site import Site
-from bondchain.mps.spread.header import Bundle, BundleKind, BundleName, SiteHeader, count_in_slice
+from bondchain.mps.spread.header import Bundle, BundleKind, BundleName, SiteHeader
 from bondchain.mps.tensor import Array, Pattern, Place, read_pattern
 
 MOST_EXCERPT_BYTES = 32 * 2**20  # One is put in its place while the next is on its way.
@@ -28,9 +28,9 @@ class Span(Struct, frozen=True, array_like=True):
     rows: int
     columns: int
     first_row: int  # Among those of the block that the bundle has.
-    block_start: int  # Of the whole block, in the tensor that is put together.
+    block_start: int  # Of the block, or of its sheaf's first state, in the tensor that is put together.
     block_down: int
-    first_state: int  # Of the block's left sector.
+    first_state: int  # Of the row that lies there.
 
 
 class Excerpt(Struct, frozen=True, array_like=True):
@@ -62,7 +62,7 @@ class Operand(Struct, frozen=True, array_like=True):
 
 
 class Located(NamedTuple):
-    """Where a block lies in some entries, or what a slice has of it."""
+    """Where a block lies in some entries, or what a sheaf has of it."""
 
     start: int
     down: int
@@ -89,7 +89,7 @@ def blocks_in_bundle(pattern: Pattern, bundle: Bundle) -> dict[Place, Located]:
     for place in pattern.places:
         if place[2 * is_left] in sectors:
             sides = [pattern.left_sizes[place[0]], pattern.right_sizes[place[2]]]
-            sides[is_left] = count_in_slice(sides[is_left], bundle.slice_index, bundle.slice_count)
+            sides[is_left] = bundle.sheaf.width if bundle.sheaf else sides[is_left]
             found[place] = Located(start, sides[1], *sides)
             start += sides[0] * sides[1]
     return found
@@ -119,14 +119,19 @@ class Catalogue:
         """For these rows of these blocks. `targets` says where the blocks go."""
         found = list[Excerpt]()
         for bundle, blocks in self._blocks:
-            own, whole = (bundle.slice_index, bundle.slice_count), (0, 1)
+            sheaf, whole = bundle.sheaf, (0, 1)
+            own = (sheaf.index, sheaf.count) if sheaf else whole
             slices, spans = (whole, own) if bundle.kind == BundleKind.LEFT else (own, whole), []
             for place in sorted(wanted.keys() & blocks.keys()):
                 (start, down, _, columns), rows = blocks[place], wanted[place]
                 top, bottom = rows.start, rows.stop
-                if slices[0] != whole:
-                    top, bottom = count_in_slice(top, *own), count_in_slice(bottom, *own)
-                target = *targets[place][:2], self._first_states[place[0]]
+                (block_start, block_down, *_), state = targets[place], self._first_states[place[0]]
+                if sheaf and bundle.kind == BundleKind.LEFT:
+                    block_start += sheaf.start
+                elif sheaf:
+                    top, bottom = sheaf.count_below(top), sheaf.count_below(bottom)
+                    block_start, state = block_start + sheaf.start * block_down, state + sheaf.start
+                target = block_start, block_down, state
                 spans.append(Span(start + top * down, down, bottom - top, columns, top, *target))
             for some in _portions(
                 _joined(spans) if bundle.kind == BundleKind.WHOLE else spans,

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 
-STRIP_COLUMNS = 32  # As in the kernel. The states of a sector are dealt to its slices in runs of so many.
+STRIP_COLUMNS = 32  # As in the kernel. The states of a sector are dealt to its sheaves in runs of so many.
 
 
 class BundleName(Struct, frozen=True, order=True, array_like=True):
@@ -24,6 +24,7 @@ class BundleName(Struct, frozen=True, order=True, array_like=True):
     clock: int
     try_number: int = 0  # These two are those of the part that wrote it. A whole site has part -1.
     part: int = -1
+    sheaf: int = 0  # Its number, if a slice wrote it.
 
 
 class BundleKind(IntEnum):
@@ -34,14 +35,30 @@ class BundleKind(IntEnum):
     WHOLE = 2  # No part wrote it: it is the data of a whole tensor.
 
 
+class Sheaf(Struct, frozen=True, array_like=True):
+    """Some states of one sector of a new bond: every so-manyth run of those from `start` to `stop`."""
+
+    start: int
+    stop: int
+    index: int = 0
+    count: int = 1
+
+    def count_below(self, state: int) -> int:
+        rounds, rest = divmod(max(0, min(state, self.stop) - self.start), self.count * STRIP_COLUMNS)
+        return rounds * STRIP_COLUMNS + min(max(0, rest - self.index * STRIP_COLUMNS), STRIP_COLUMNS)
+
+    @property
+    def width(self) -> int:
+        return self.count_below(self.stop)
+
+
 class Bundle(Struct, frozen=True, array_like=True):
     name: BundleName
     holder: str
     size_bytes: int
     kind: BundleKind = BundleKind.WHOLE
     sectors: tuple[int, ...] = ()  # Of the new bond.
-    slice_index: int = 0  # A slice has only every so-manyth run of its sector's states.
-    slice_count: int = 1
+    sheaf: Sheaf | None = None  # If it has only some states of its one sector.
 
 
 class Spread(Struct, frozen=True, array_like=True):
@@ -69,9 +86,3 @@ def spread_out(site: Site, holder: str) -> tuple[SiteHeader, Array]:
     bundle = Bundle(BundleName(site.index, site.clock), holder, data.nbytes)
     blank = replace(site.tensor, data=np.empty(0, data.dtype))
     return SiteHeader(replace(site, tensor=blank), Spread((bundle,))), data
-
-
-def count_in_slice(state_count: int, slice_index: int, slice_count: int) -> int:
-    """How many of a sector's first states a slice has."""
-    rounds, rest = divmod(state_count, slice_count * STRIP_COLUMNS)
-    return rounds * STRIP_COLUMNS + min(max(0, rest - slice_index * STRIP_COLUMNS), STRIP_COLUMNS)

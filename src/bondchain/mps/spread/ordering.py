@@ -20,7 +20,7 @@ from bondchain.mps.spread.orders import (
     RowRanges,
     Wave,
 )
-from bondchain.mps.spread.part import IMAGE_DOUBLES, plan_in_kernel, row_flags
+from bondchain.mps.spread.steps import IMAGE_DOUBLES, plan_in_kernel, row_flags
 from bondchain.mps.spread.timing import Hand
 from bondchain.mps.tensor import Array, Place
 
@@ -59,14 +59,16 @@ class OrderWriter:
             scratch_bytes + fetched_bytes if batch_sizes[1:] else max(scratch_bytes, fetched_bytes)
         )
         merging_bytes += sum(own.size_bytes for own in operands)
+        memory_bytes = self._most_bytes(part, merging_bytes, scratch_bytes, kernel_bytes)
         return PartOrder(
             name=name,
             node=hand.node,
             excerpts=tuple(excerpts),
             weighing_s=part.weighing_s,
             writing_s=part.writing_s,
-            memory_bytes=self._most_bytes(part, merging_bytes, scratch_bytes, kernel_bytes),
+            memory_bytes=memory_bytes,
             written_bytes=part.written_bytes,
+            spare_bytes=memory_bytes - kernel_bytes - self._report_bytes(part),
             scratch_bytes=scratch_bytes,
             terms=terms,
             matrix=self._matrix,
@@ -75,6 +77,7 @@ class OrderWriter:
             new_bundles=self.new_bundles(name),
             weighing_length=sum(part.weighing_lengths),
             shape=(sum(own.rows for own in part.components), sum(own.columns for own in part.components)),
+            widths=tuple(own.columns for own in part.components),
             slices=_audience(part.components[0], parts),
             exchanges=tuple(_exchanges(part, parts)),
             waves=tuple(_waves(part)),
@@ -104,9 +107,11 @@ class OrderWriter:
             part.shared_bytes, (PartAction.MERGE, PartAction.SQUARE, PartAction.FIND)
         )
         merged += len(part.merging.components[1:]) * merged // part.merging.part_count
-        report_doubles = sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._headers[1].site.schmidt)
         peaks = merging_bytes + (merged or squared), scratch_bytes + merged + squared, kernel_bytes + vectors
-        return max(peaks) + 16 * report_doubles
+        return max(peaks) + self._report_bytes(part)
+
+    def _report_bytes(self, part: GatePart) -> int:
+        return 16 * (sum(part.weighing_lengths) + 2 * IMAGE_DOUBLES * len(self._headers[1].site.schmidt))
 
 
 def _batches(part: GatePart, wanted: _Wanted) -> Iterator[_Wanted]:

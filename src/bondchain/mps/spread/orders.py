@@ -5,7 +5,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 from bondchain.mps.spread.bundles import Excerpt, Operand
-from bondchain.mps.spread.header import BundleName
+from bondchain.mps.spread.header import BundleName, Sheaf
 from bondchain.mps.tensor import Array
 
 RowRanges = tuple[tuple[int, int], ...]  # Where each of some runs of rows starts and stops.
@@ -24,6 +24,8 @@ class PartAction(IntEnum):
     TAKE_VECTORS = 7
     CHECK = 8
     WEIGH_WAVE = 9
+    CHOOSE = 10
+    WRITE_SHEAF = 11
 
     @property
     def taking(self) -> "PartAction":
@@ -94,6 +96,7 @@ class PartOrder(Struct, frozen=True, array_like=True):
     writing_s: float  # and an estimate for those after it.
     memory_bytes: int  # The most that it holds at any time, with all that it is sent and all that it writes.
     written_bytes: int  # An estimate of what stays of that, as bundles.
+    spare_bytes: int  # So much of it is free while it waits for the choice.
 
     scratch_bytes: int  # What its first action allocates.
     terms: PartTerms
@@ -103,6 +106,7 @@ class PartOrder(Struct, frozen=True, array_like=True):
     new_bundles: tuple[BundleName, BundleName]
     weighing_length: int  # The doubles of its components' Weighings.
     shape: tuple[int, int]  # The rows of all its components, and their columns.
+    widths: tuple[int, ...]  # The columns of each.
     slices: Audience  # Itself among them.
     exchanges: tuple[Exchange, ...]
     waves: tuple[Wave, ...]  # All but the last.
@@ -117,7 +121,24 @@ class SharedRows(Struct, frozen=True, eq=False, array_like=True):
     numbers: Array  # Flat bytes.
     action: PartAction
     ranges: RowRanges  # Vectors have none.
-    slice_index: int  # Of the maker of vectors.
+    sheaf: Sheaf | None = None  # Only vectors have one.
+
+
+class SheafOrder(Struct, frozen=True, array_like=True):
+    number: int  # Among those of its component.
+    component: int  # Among those of the part.
+    sheaf: Sheaf
+    finding_s: float  # These two are costs.
+    writing_s: float
+
+
+class Allotment(Struct, frozen=True, array_like=True):
+    """Sheaves for one part to find. Those that reach beyond what is kept are void."""
+
+    name: PartName
+    node: str
+    sheaves: tuple[SheafOrder, ...]
+    final_count: int | None = None  # A slice's last says how many it has been given in all.
 
 
 class PartChoice(Struct, frozen=True, array_like=True):
@@ -129,6 +150,9 @@ class PartChoice(Struct, frozen=True, array_like=True):
     kept_weight: float  # and what all that the gate keeps weighs.
     tally: Tally
     writing_s: float
+    settled: tuple[int, ...]  # So many of each component's early vectors are those of the whole gate.
+    checkers: tuple[int, ...] = ()  # The slices that get the vectors of all sheaves,
+    sheaf_count: int = 0  # and how many of those there are.
 
 
 class PartTimes(Struct, frozen=True, array_like=True):
@@ -141,11 +165,18 @@ class PartTimes(Struct, frozen=True, array_like=True):
 class PartWeighed(Struct, frozen=True, array_like=True, tag=True):
     name: PartName
     times: PartTimes
-    weighings: bytes  # Only the first of a component's slices sends them.
+    weighings: bytes
     image_flags: (
         bytes  # A bit for each entry of the images (kernel/reweighting.c). Most of a part's are zero,
     )
     images: bytes  # and only the others are sent.
+
+
+class PartFree(Struct, frozen=True, array_like=True, tag=True):
+    """A slice has done what it can with its last sheaf, and asks for another."""
+
+    name: PartName
+    times: PartTimes
 
 
 class PartWritten(Struct, frozen=True, array_like=True, tag=True):
@@ -161,4 +192,4 @@ class PartFailed(Struct, frozen=True, array_like=True, tag=True):
     times: PartTimes
 
 
-Report = PartWeighed | PartWritten | PartFailed
+Report = PartWeighed | PartFree | PartWritten | PartFailed

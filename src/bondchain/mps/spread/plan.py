@@ -5,7 +5,7 @@ chooses the precision, the route and what is kept just as a whole gate does.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace as changed
 from enum import Enum, auto
 from itertools import accumulate
@@ -20,11 +20,13 @@ from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.program import Program
 from bondchain.mps.spread.components import GatePart, GateTry, PairComponent, find_components
 from bondchain.mps.spread.dealing import deal_parts
-from bondchain.mps.spread.header import Bundle, BundleKind, SiteHeader, Spread, count_in_slice
+from bondchain.mps.spread.header import Bundle, BundleKind, Sheaf, SiteHeader, Spread
 from bondchain.mps.spread.ordering import OrderWriter
 from bondchain.mps.spread.orders import (
+    Allotment,
     PartChoice,
     PartFailed,
+    PartFree,
     PartName,
     PartOrder,
     PartWeighed,
@@ -32,7 +34,8 @@ from bondchain.mps.spread.orders import (
     Report,
     Tally,
 )
-from bondchain.mps.spread.part import IMAGE_DOUBLES
+from bondchain.mps.spread.sheaves import SharedSheaves, early_sheaves, settled_count
+from bondchain.mps.spread.steps import IMAGE_DOUBLES
 from bondchain.mps.spread.timing import Hand, deal_s
 from bondchain.mps.tensor import Array, sector_slices
 
@@ -44,8 +47,9 @@ class Deal(NamedTuple):
     duration_s: float  # Foreseen, with the hands' loads and the bytes.
 
 
-class Chosen(NamedTuple):
-    choices: list[PartChoice]  # One for each part.
+class Directions(NamedTuple):
+    choices: list[PartChoice]  # One for each part, or none.
+    allotments: list[Allotment]
 
 
 class Finished(NamedTuple):
@@ -105,6 +109,7 @@ class SpreadGate:
         self._parts: dict[PartName, GatePart] = {}
         self._weighed: dict[PartName, PartWeighed] = {}
         self._written: dict[PartName, PartWritten] = {}
+        self._lightest = float(np.min(self._sites[1].schmidt)) ** 2  # Of the old bond's states.
 
     def begin_try(self, failed_count: int) -> Setback:
         self._parts, self._paused = {}, (paused := self._replay(failed_count))
@@ -132,24 +137,73 @@ class SpreadGate:
                 orders.append(ordering.order(name, part, parts, by_node[part.node]))
                 needs[part.node] += orders[-1].memory_bytes
             if parts and all(size_bytes <= by_node[node].room_bytes for node, size_bytes in needs.items()):
-                self._parts = {order.name: part for order, part in zip(orders, parts, strict=True)}
-                self._weighed, self._written = {}, {}
+                self._begin_deal(orders, parts, max(hand.threads for hand in hands))
                 return Deal(orders, deal_s(parts, ordering.catalogues, hands))
         return None
 
-    def take(self, report: Report) -> Chosen | Finished | Setback | None:
-        if report.name not in self._parts:
+    def take(self, report: Report) -> Directions | Finished | Setback | None:
+        if (part := self._parts.get(name := report.name)) is None:
             return None
         self._cpu_s += report.times.cpu_s
+        self._paths_s[name] += report.times.path_s
+        shared, directions = self._shared.get(part.components[0]), Directions([], [])
         if isinstance(report, PartFailed):
-            self._path_s += report.times.path_s
-            return self.begin_try(self._paused.failed_count + 1)
-        reports: dict[PartName, Any] = self._weighed if isinstance(report, PartWeighed) else self._written
-        reports[report.name] = report
-        if len(reports) < len(self._parts):
-            return None
-        self._path_s += max(own.times.path_s for own in reports.values())
-        return self._choose() if isinstance(report, PartWeighed) else self._finish()
+            return self._try_again()
+        if isinstance(report, PartWritten):
+            self._written[name] = report
+        elif isinstance(report, PartFree):
+            self._shared[part.components[0]].see_free(name)
+        elif self._see_weighed(report):
+            if isinstance(choices := self._choose(), Setback):
+                return choices
+            directions.choices.extend(choices)
+        elif not self._is_chosen:
+            directions.allotments.extend(self._early_allotments(part.node))
+        if len(self._weighed) == len(self._written) == len(self._parts):
+            return self._finish()
+        for own in self._shared.values() if directions.choices else filter(None, [shared]):
+            directions.allotments.extend(own.allot())
+        return directions if any(directions) else None
+
+    def _begin_deal(self, orders: list[PartOrder], parts: list[GatePart], threads: int) -> None:
+        self._parts = {order.name: part for order, part in zip(orders, parts, strict=True)}
+        self._spare_bytes = {order.name: order.spare_bytes for order in orders}
+        self._weighed, self._written, self._is_chosen = {}, {}, False
+        self._weighings: dict[PairComponent, Array] = {}  # From whichever of its slices was first.
+        self._paths_s = defaultdict[PartName, float](float)
+        slices = defaultdict[PairComponent, dict[PartName, GatePart]](dict)
+        for name, part in self._parts.items():
+            if part.slice_count > 1:
+                slices[part.components[0]][name] = part
+        self._shared = {component: SharedSheaves(own, threads) for component, own in slices.items()}
+
+    def _try_again(self) -> Setback:
+        self._path_s += max(self._paths_s.values())
+        return self.begin_try(self._paused.failed_count + 1)
+
+    def _see_weighed(self, report: PartWeighed) -> bool:
+        """Returns whether it is time to choose."""
+        part, numbers = self._parts[report.name], np.frombuffer(report.weighings)
+        self._weighed[report.name] = report
+        for own, where in zip(part.components, sector_slices(part.weighing_lengths), strict=True):
+            self._weighings.setdefault(own, numbers[where])
+        if shared := self._shared.get(first := part.components[0]):
+            shared.see_weighed(report.name, self._weights_of(first), self._lightest)
+        return not self._is_chosen and len(self._weighings) == len(self._components)
+
+    def _weights_of(self, component: PairComponent) -> Array:
+        """See kernel/part.c's Weighing."""
+        numbers = self._weighings[component]
+        return numbers[4 : 4 + int(numbers[0])]
+
+    def _early_allotments(self, node: str) -> Iterator[Allotment]:
+        """Not before all parts of the node are weighed, since the choice waits for those."""
+        parts = {name: part for name, part in self._parts.items() if part.node == node}
+        for name, part in parts.items() if parts.keys() <= self._weighed.keys() else ():
+            weights = {own: self._weights_of(own) for own in part.components}
+            sheaves = early_sheaves(part, weights, self._lightest, self._spare_bytes[name])
+            if part.slice_count == 1 and (some := tuple(sheaves)):
+                yield Allotment(name, node, some)
 
     def _replay(self, failed_count: int, *arrays: Array) -> _Replayed:
         """The arrays are the script's: its weights, and then its tallies, images and room for factors."""
@@ -160,27 +214,25 @@ class SpreadGate:
         found = kernel.advance_headers(*pair, settings, failed_count, *script, labels, kept)
         return _Replayed._make((*found, labels.tolist(), kept.tolist()))
 
-    def _choose(self) -> Chosen | Setback:
-        of_components: dict[PairComponent, Array] = {}
-        for name, part in self._parts.items():
-            if numbers := self._weighed[name].weighings:
-                places = zip(part.components, sector_slices(part.weighing_lengths), strict=True)
-                of_components |= {own: np.frombuffer(numbers)[where] for own, where in places}
-        self._weights = np.concatenate([of_components[own] for own in self._components])
+    def _choose(self) -> list[PartChoice] | Setback:
+        self._weights = np.concatenate([self._weighings[own] for own in self._components])
         self._chosen = chosen = self._replay(self._paused.failed_count, self._weights)
         if chosen.failure != PAUSED or chosen.failed_count > self._paused.failed_count:
-            return self.begin_try(self._paused.failed_count + 1)
-        choices = []
+            return self._try_again()
+        self._is_chosen, choices, tally = True, [], Tally(chosen.tally)
+        checks = {own: shared.choose(chosen.kept[own.number], tally) for own, shared in self._shared.items()}
         for name, part in self._parts.items():
-            kept = tuple(chosen.kept[own.number] for own in part.components)
-            known = [
-                changed(own, likely_kept=count) for own, count in zip(part.components, kept, strict=True)
-            ]
-            writing_s = changed(part, components=known).writing_s
-            choices.append(
-                PartChoice(name, part.node, kept, chosen.kept_weight, Tally(chosen.tally), writing_s)
+            kept = {own: chosen.kept[own.number] for own in part.components}
+            known = [changed(own, likely_kept=count) for own, count in kept.items()]
+            settled = tuple(
+                settled_count(self._weights_of(own), count) if own.can_be_sliced(self._try.route) else 0
+                for own, count in kept.items()
             )
-        return Chosen(choices)
+            facts = tuple(kept.values()), chosen.kept_weight, tally, changed(part, components=known).writing_s
+            choices.append(
+                PartChoice(name, part.node, *facts, settled, *checks.get(part.components[0], ((), 0)))
+            )
+        return choices
 
     def _finish(self) -> Finished | Setback:
         """The kernel has rounded the images and the tallies so that they add up alike in any order."""
@@ -199,7 +251,8 @@ class SpreadGate:
         script = self._weights, np.concatenate(list(tallies.values())), images, factors
         replayed = self._replay(self._paused.failed_count, *script)
         if replayed.failure:
-            return self.begin_try(self._paused.failed_count + 1)
+            return self._try_again()
+        self._path_s += max(self._paths_s.values())
         left, right = (
             site_from_kernel(old, *new) for old, new in zip(self._sites, replayed[:2], strict=True)
         )
@@ -215,15 +268,22 @@ class SpreadGate:
         """Each component that keeps a state is a sector of the new bond."""
         kept, found = self._chosen.kept, defaultdict(list)
         sectors = list(accumulate(map(bool, kept), initial=0))
-        for name, part in self._parts.items():
-            slicing = part.slice_index, part.slice_count
-            counts = {own: n for own in part.components if (n := count_in_slice(kept[own.number], *slicing))}
+        for name, number, sheaf, counts in self._writings():
+            own_sectors, node = tuple(sectors[own.number] for own in counts), self._parts[name].node
             for kind, bundle in zip(
                 (BundleKind.LEFT, BundleKind.RIGHT), self._ordering.new_bundles(name), strict=True
             ):
                 size = sum(count * (own.rows, own.columns)[kind] for own, count in counts.items())
-                own_sectors = tuple(sectors[own.number] for own in counts)
-                if size:
-                    size_bytes = size * self._try.entry_bytes
-                    found[kind].append(Bundle(bundle, part.node, size_bytes, kind, own_sectors, *slicing))
+                where = replace(bundle, sheaf=number), node
+                found[kind].append(Bundle(*where, size * self._try.entry_bytes, kind, own_sectors, sheaf))
         return [tuple(found[BundleKind.LEFT]), tuple(found[BundleKind.RIGHT])]
+
+    def _writings(self) -> Iterator[tuple[PartName, int, Sheaf | None, dict[PairComponent, int]]]:
+        """For each pair of bundles: who wrote it, as which sheaf, and its states in each component."""
+        for name, part in self._parts.items():
+            if shared := self._shared.get(first := part.components[0]):
+                yield from (
+                    (name, o.number, o.sheaf, {first: o.sheaf.width}) for o in shared.written_by(name)
+                )
+            elif counts := {own: n for own in part.components if (n := self._chosen.kept[own.number])}:
+                yield name, 0, None, counts

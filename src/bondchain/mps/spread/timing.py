@@ -3,7 +3,8 @@
     a slice's link    | right blocks | left blocks, merged rows | Gram rows |              | vectors |
     its cores                        |= merge =|= merge =|  |== square ==|  |== weigh ==|= find =|= write =|
 
-A node's link and its cores each do one thing at a time, and all parts are weighed before any is written.
+A node's link and its cores each do one thing at a time, and all parts are weighed before any is written. But
+those that wait for the choice find most of their vectors meanwhile.
 """
 
 from collections import defaultdict
@@ -16,6 +17,7 @@ from msgspec import Struct
 from bondchain.mps.spread.bundles import Catalogue
 from bondchain.mps.spread.components import PIECE_COUNT, GatePart
 from bondchain.mps.spread.orders import PartAction
+from bondchain.mps.spread.sheaves import early_cost_s
 from bondchain.mps.tensor import Place
 
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
@@ -46,6 +48,7 @@ class Stint(NamedTuple):
     weighing_s: float
     tail_s: float  # What is left of the weighing once all that has come.
     writing_s: float
+    early_s: float  # So much of the writing can be done before the choice.
 
     @property
     def alone_s(self) -> float:
@@ -81,20 +84,23 @@ def stint_of(part: GatePart, hand: Hand, fetched_bytes: float) -> Stint:
         blocks_s + merged_s + squared_s,
     )
     writing_s = find_s + max(write_s, vectors_s)
-    return Stint(crossing_s, merge_s + square_s + weigh_s, weighed_s - crossing_s, writing_s)
+    early_s = early_cost_s(part, hand.threads) / hand.speed
+    return Stint(crossing_s, merge_s + square_s + weigh_s, weighed_s - crossing_s, writing_s, early_s)
 
 
 def duration_s(stints_by_hand: Iterable[tuple[Hand, Sequence[Stint]]], node_count: int) -> float:
     """A node takes its stints in Johnson's order: first those that keep its cores busier than its link."""
-    weighed_s = writing_s = crossing_s = 0.0
+    weighed_s = late_s = unhindered_s = crossing_s = 0.0
     for hand, stints in stints_by_hand:
         link_s, cores_s = 0.0, hand.load_s / hand.speed * bool(stints)
         for own in sorted(stints, key=_johnsons_rank):
             link_s += own.crossing_s
             cores_s = max(cores_s + own.weighing_s, link_s + own.tail_s)
-        weighed_s, writing_s = max(weighed_s, cores_s), max(writing_s, sum(own.writing_s for own in stints))
+        writing_s = sum(own.writing_s for own in stints)
+        weighed_s, unhindered_s = max(weighed_s, cores_s), max(unhindered_s, cores_s + writing_s)
+        late_s = max(late_s, writing_s - sum(own.early_s for own in stints))
         crossing_s += link_s
-    return weighed_s + writing_s + CROWDING * crossing_s / node_count
+    return max(weighed_s + late_s, unhindered_s) + CROWDING * crossing_s / node_count
 
 
 def deal_s(parts: Sequence[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand]) -> float:

@@ -152,6 +152,8 @@ class GroupWork:
                 self.member.take_rows(payload)
             case groups.WriteParts():
                 self.member.write(payload)
+            case groups.FindSheaves():
+                self.member.find(payload)
             case groups.Drop(name):
                 self.member.drop(name)
             case groups.ReadTerms():

@@ -16,11 +16,21 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, SharedRows
-from bondchain.mps.spread.part import Made, Part
+from bondchain.mps.spread.orders import PartFailed, PartName, PartOrder, PartWritten, SharedRows
+from bondchain.mps.spread.part import Part
+from bondchain.mps.spread.steps import Made
 from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.groups import Cargo, Compute, PartProgress, PartReport, SliceRows, TryName, WriteParts
+from bondchain.protocol.groups import (
+    Cargo,
+    Compute,
+    FindSheaves,
+    PartProgress,
+    PartReport,
+    SliceRows,
+    TryName,
+    WriteParts,
+)
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.fetching import BlockFetcher
@@ -70,7 +80,7 @@ class Parts:
         self._node, self._run = attempt.node, attempt.run
         self._links, self._bundles, self._fetching = links, bundles, fetching
         self.parts: dict[PartName, _Begun] = {}
-        self._ready: list[tuple[int, bool, float, int, RunStep]] = []  # A heap.
+        self._ready: list[tuple[int, int, float, int, RunStep]] = []  # A heap.
         self._serials = count()
         self._dropped: dict[int, TryName] = {}  # By bond: the last. Its `Compute` may still be on its way.
         self._early_rows: dict[PartName, list[SharedRows]] = defaultdict(list)  # Likewise.
@@ -110,6 +120,12 @@ class Parts:
                 begun.is_chosen, begun.total_s = True, begun.done_s + begun.compute.scale * choice.writing_s
                 self._go_on(begun)
 
+    def find(self, find: FindSheaves) -> None:
+        for allotment in find.allotments:
+            if begun := self.parts.get(allotment.name):
+                begun.part.take_allotment(allotment)
+                self._go_on(begun)
+
     def drop(self, dropped: TryName) -> None:
         self._dropped[dropped.bond] = max(dropped, self._dropped.get(dropped.bond, dropped))
         for name in [name for name in self.parts if TryName.of(name) == dropped]:
@@ -142,10 +158,10 @@ class Parts:
         if made.report:
             self._links.send(begun.owner, PartReport(made.report))
             begun.is_weighed = True
-        if made.report is None or isinstance(made.report, PartWeighed):
-            self._go_on(begun)
-        else:
+        if isinstance(made.report, PartWritten | PartFailed):
             del self.parts[task.name]
+        else:
+            self._go_on(begun)
 
     # What is here.
 
@@ -177,7 +193,9 @@ class Parts:
         self._go_on(begun)
 
     def _go_on(self, begun: _Begun) -> None:
-        """The lowest layer goes first. In it, what ends a gate does, and then the costliest part."""
+        """The lowest layer goes first. In it, what ends a gate does, then the costliest weighing, and last
+        the early sheaves.
+        """
         if begun.task or (step := begun.part.next_step()) is None:
             return
         name, compute, run = begun.order.name, begun.compute, self._run
@@ -187,7 +205,7 @@ class Parts:
         task.place = ProgramPlace(run, "gates", name.bond, name.bond + 1, compute.layer, compute.layer)
         task.memory_bytes, task.is_lent = step.memory_bytes, begun.owner != self._node.name
         task.gate_cost_s = compute.gate_cost_s
-        rank = compute.layer, not begun.is_chosen, -begun.order.weighing_s
+        rank = compute.layer, (not begun.is_chosen) * (1 + begun.is_weighed), -begun.order.weighing_s
         heapq.heappush(self._ready, (*rank, next(self._serials), task))
 
     def _is_dropped(self, name: TryName) -> bool:

@@ -22,9 +22,9 @@ from bondchain.mps.memory import LEAST_SITES_PER_GATE
 from bondchain.mps.program import Program
 from bondchain.mps.spread.header import SiteHeader, spread_out
 from bondchain.mps.spread.orders import PartName, PartOrder, PartWeighed, PartWritten, Report
-from bondchain.mps.spread.plan import Chosen, Deal, Finished, Setback, SpreadGate, plan_gate
+from bondchain.mps.spread.plan import Deal, Directions, Finished, Setback, SpreadGate, plan_gate
 from bondchain.mps.spread.timing import Hand
-from bondchain.protocol.groups import Compute, Drop, Standing, TryName, WriteParts
+from bondchain.protocol.groups import Compute, Drop, FindSheaves, Standing, TryName, WriteParts
 from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.bundles import Bundles
 from bondchain.protocol.node.context import AttemptContext
@@ -139,9 +139,12 @@ class SpreadGates:
         elif isinstance(report, PartWeighed) and (part := gate.parts.get(report.name)):
             part.left_s = gate.scale * part.order.writing_s
         match gate.plan.take(report):
-            case Chosen(choices):
+            case Directions(choices, allotments):
                 for node in gate.nodes:
-                    self._links.send(node, WriteParts(tuple(each for each in choices if each.node == node)))
+                    if own_choices := tuple(each for each in choices if each.node == node):
+                        self._links.send(node, WriteParts(own_choices))
+                    if own_allotments := tuple(each for each in allotments if each.node == node):
+                        self._links.send(node, FindSheaves(own_allotments))
             case Finished() as new:
                 self._finish(gate, new)
             case Setback.RUN_WHOLE:

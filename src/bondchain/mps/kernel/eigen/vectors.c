@@ -11,7 +11,7 @@
 typedef struct {
     const Tridiagonal *t;
     const double *values, *starts; /* The second is noise, from which the iteration starts. */
-    Size count;
+    Size count, first_panel;
     Panels z;
     Counter *is_final; /* For each panel. */
     _Atomic bool has_failed;
@@ -158,8 +158,9 @@ static bool find_panel(Work work, const Vectors *v, Size p) {
 
 /* Panels follow each other through Gram-Schmidt: each waits only for the one that it needs next. So a task
  * must always come to its end, even after a failure, and may not overrun its memory. */
-static void panel_task(Work work, void *input, Size p) {
+static void panel_task(Work work, void *input, Size index) {
     Vectors *v = input;
+    Size p = v->first_panel + index;
     if (!v->has_failed && !find_panel(work, v, p)) v->has_failed = true;
     v->is_final[p].value = true;
 }
@@ -178,15 +179,17 @@ static void find_reaches(Work work, const Tridiagonal *t, const double *values, 
         if (values[p * PANEL_WIDTH] > values[p * PANEL_WIDTH - 1] * (1 - CLUSTER)) reach[p - 1] = reach[p];
 }
 
-bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size count, Panels z) {
+/* The first `known` are there already. They fill whole panels, and no cluster spans their end. So neither their
+ * reaches nor their bits depend on `count`. */
+bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size known, Size count, Panels z) {
     Size panel_count = DIVIDE_UP(count, PANEL_WIDTH), start_count = t->n + panel_count * PANEL_WIDTH;
     double *starts = take(&work, start_count);
     for (Size i = 0; i < start_count; i++) starts[i] = noise(i).re + noise(i).im / 256;
-    Vectors v = {t, values, starts, count, z, (Counter *)take_doubles(&work, 8 * panel_count)};
-    for (Size p = 0; p < panel_count; p++) v.is_final[p] = (Counter){false};
+    Vectors v = {t, values, starts, count, known / PANEL_WIDTH, z, (Counter *)take_doubles(&work, 8 * panel_count)};
+    for (Size p = 0; p < panel_count; p++) v.is_final[p] = (Counter){p < v.first_panel};
     find_reaches(work, t, values, count, z.reach);
     if (work.end - work.next < FILTER_LINES * PANEL_WIDTH * t->n) overrun(); /* A helper always has more. */
     work.may_share &= t->n >= PANELS_SHARED_FROM;
-    share_among(2 + panel_count / 8, work, panel_count, panel_task, &v);
+    share_among(2 + panel_count / 8, work, panel_count - v.first_panel, panel_task, &v);
     return !v.has_failed;
 }
