@@ -53,7 +53,9 @@ def deal_at_random(rng, attempt, components, _catalogues, hands, *_):
     for some in together.values():
         numbers = rng.integers(4, size=len(some))
         waves = [[own for own, n in zip(some, numbers, strict=True) if n == wave] for wave in range(3)]
-        groups.append([GatePart(attempt, some, any_node(), waves=list(filter(None, waves)))])
+        in_waves = GatePart(attempt, some, any_node(), waves=list(filter(None, waves)))
+        in_pieces = GatePart(attempt, some, in_waves.node, first_shared=PartAction.MERGE)
+        groups.append([in_pieces if numbers[0] == 3 else in_waves])
     return [part for index in rng.permutation(len(groups)) for part in groups[index]]
 
 

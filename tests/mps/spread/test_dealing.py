@@ -85,7 +85,7 @@ def test_a_part_that_must_fetch_much_begins_before_it_has_all(holder, has_waves)
 
 @pytest.mark.parametrize(
     ("holder", "speed", "link_bytes_per_s", "audience_counts"),
-    [("far", 1.0, 1e10, [[2], [2]]), ("far", 1.0, 3e7, [[2], [2]]), ("n0", 0.5, 5e7, [[], [1]])],
+    [("far", 1.0, 1e10, [[2], [2]]), ("far", 1.0, 3e7, [[2], [2]]), ("n0", 0.5, 5e7, [[], [0]])],
 )
 def test_the_two_components_of_z2_share_their_merge_unless_its_rows_cost_more(
     holder, speed, link_bytes_per_s, audience_counts

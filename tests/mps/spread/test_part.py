@@ -18,10 +18,12 @@ from tests.mps.symmetries import charged_gate
 from tests.peaks import ROUNDING_BYTES, UNCOUNTED_BYTES, measuring, peak_of
 
 U1 = (9, 80, 290, 470, 520, 380, 170, 30)
+MANY = (9, 80, 200, *[300] * 9, 170, 30)
 GATES = {
     "a slice": (partial(random_gate, 600, 600, 600), 3),
     "a component of Z2": (partial(charged_gate, (560, 550), modulus=2, decay=0.999), 2),
-    "waves": (partial(charged_gate, U1, decay=0.999), 2),
+    "pieces": (partial(charged_gate, U1, decay=0.999), 2),
+    "waves": (partial(charged_gate, MANY, decay=0.999), 2),
 }
 
 

@@ -73,7 +73,7 @@ typedef struct {
     bool may_share;
     Size first_of_turn; /* In the plan's order. */
     bool has_waves, is_merged_in_pieces; /* These three are for part.c. */
-    const int32_t *merged_states;        /* For each left sector, where the present piece starts and stops. */
+    const int32_t *merged_states;        /* For each left and each right sector: where the present piece starts and stops. */
     Size tile_rows, tiles_down, tiles_across;
     const int32_t *probed; /* If it probes only some of the old sites' blocks: see reweighting.c. */
     ExactSum *images;      /* What the old sites make of that probe. */
@@ -220,7 +220,9 @@ static void merge_task(Work work, void *input, Size index) {
     Size tile = index % (g->tiles_down * g->tiles_across), sector = index / (g->tiles_down * g->tiles_across);
     Size top = tile / g->tiles_across * g->tile_rows, left = tile % g->tiles_across * MERGE_COLUMNS;
     if (g->merged_states && (top < g->merged_states[2 * sector] || top >= g->merged_states[2 * sector + 1])) return;
-    for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
+    const int32_t *columns = g->merged_states ? g->merged_states + g->plan.row_strip_count : NULL;
+    for (Size r = 0; r < g->plan.right->right_count; r++)
+        if (!columns || (columns[2 * r] <= left && left < columns[2 * r + 1])) merge_tile(work, g, sector, r, top, left);
 }
 
 /* Merge these components of the plan's order, or a piece of them. */

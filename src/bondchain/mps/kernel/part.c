@@ -9,9 +9,9 @@
  * Components that are made of the same products, as the two of Z2 are, can be merged together in the same way.
  *
  *     action          given                                  numbers
- *     MERGE           a piece: see `merge_piece`             receives its rows, of one component after another
- *     TAKE_MERGED     a flag for each row of the matrix      has those rows
- *     SQUARE          a flag for each of the Gram matrix     receives those rows, from the diagonal on
+ *     MERGE           a piece: see `merge_piece`             receives it, for one component after another
+ *     TAKE_MERGED     a flag for each row, and each column   has those entries of the matrix
+ *     SQUARE          a flag for each row of the Gram matrix receives those rows, from the diagonal on
  *     TAKE_SQUARED    the same                               has them
  *     WEIGH_WAVE      a flag for each component
  *     WEIGH                                                  receives a `Weighing` for each component, and the images
@@ -25,7 +25,7 @@
  * Actions come in this order, up to WEIGH. Only slices take SQUARE, and they have no waves. In place of WRITE they
  * take CHOOSE, any FIND and WRITE_SHEAF, then TAKE_VECTORS for all sheaves if they check, and last CHECK.
  * The first five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE and MERGE
- * read only what reaches their own components or rows, so other blocks need not have come. */
+ * read only what reaches their own components or piece, so other blocks need not have come. */
 
 typedef struct {
     double count, is_by_gram, weight, rest;
@@ -58,52 +58,81 @@ INLINE Size weighing_bytes(const Gate *g, const Component *c) {
 typedef struct {
     Matrix m;
     bool is_upper, is_taken;
-    Size *offsets; /* Of each row among the numbers, and of their end. */
+    Size *offsets;          /* Of each row among the numbers, and of their end. */
+    Size *edges, run_count; /* Where each run of their columns starts and stops. */
     Real *numbers;
 } Exchange;
 
 static void exchange_some_rows(Work work, void *input, Size start, Size stop) {
     const Exchange *x = input;
     for (Size i = start; i < stop; i++) {
-        Size length = (x->offsets[i + 1] - x->offsets[i]) / 2;
-        Row own = at(x->m, i, x->is_upper * i), sent = {x->numbers + x->offsets[i]};
-        sent.im = sent.re + length;
-        x->is_taken ? scale_into(length, own, 1, sent) : scale_into(length, sent, 1, own);
+        Row sent = {x->numbers + x->offsets[i], x->numbers + (x->offsets[i] + x->offsets[i + 1]) / 2};
+        for (Size k = 0; k < x->run_count && x->offsets[i] < x->offsets[i + 1]; k++) {
+            Size first = x->is_upper ? i : x->edges[2 * k], length = x->edges[2 * k + 1] - first;
+            Row own = at(x->m, i, first);
+            x->is_taken ? scale_into(length, own, 1, sent) : scale_into(length, sent, 1, own);
+            sent = from(sent, length);
+        }
     }
 }
 
 static Route exchange_rows(Work work, Errand e, Matrix m) {
-    Exchange x = {m, e.action >= SQUARE, e.action != SQUARE, (Size *)take_doubles(&work, m.rows + 1), e.numbers};
-    x.offsets[0] = 0;
-    for (Size i = 0; i < m.rows; i++)
-        x.offsets[i + 1] = x.offsets[i] + (((char *)e.given)[i] ? 2 * (m.columns - x.is_upper * i) : 0);
+    Exchange x = {m, e.action >= SQUARE, e.action != SQUARE, (Size *)take_doubles(&work, m.rows + 1), .numbers = e.numbers};
+    const char *flags = e.given;
+    Size width = 0, edge_count = 0;
+    x.edges = (Size *)take_doubles(&work, m.columns + 2);
+    for (Size j = 0; j <= m.columns; j++) {
+        bool is_wanted = j < m.columns && (x.is_upper || flags[m.rows + j]);
+        if (is_wanted != edge_count % 2) x.edges[edge_count++] = j;
+        width += is_wanted;
+    }
+    x.run_count = edge_count / 2, x.offsets[0] = 0;
+    for (Size i = 0; i < m.rows; i++) x.offsets[i + 1] = x.offsets[i] + (flags[i] ? 2 * (width - x.is_upper * i) : 0);
     if (x.offsets[m.rows] * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
-    return share_range(work, m.rows, 1, m.columns, exchange_some_rows, &x), SUCCESS;
+    return share_range(work, m.rows, 1, width, exchange_some_rows, &x), SUCCESS;
 }
 
-/* A piece is, for each left sector, where its states start and stop. Those are whole tiles. Then come the first
- * strips of the components whose rows are wanted. */
+/* Where the piece starts and stops in this strip. */
+INLINE const int32_t *piece_of_strip(const Gate *g, Size j) {
+    Size row_count = g->plan.row_strip_count;
+    return g->merged_states + (j < row_count ? j / 2 * 2 : row_count + 2 * ((j - row_count) % g->plan.right->right_count));
+}
+
+static bool has_whole_tiles(const Gate *g) {
+    for (Size j = 0; j < g->plan.strip_count; j++) {
+        const int32_t *piece = piece_of_strip(g, j);
+        Size size = g->plan.strips[j].size, tile = j < g->plan.row_strip_count ? MERGE_ROWS : MERGE_COLUMNS;
+        if (piece[0] < 0 || piece[0] > piece[1] || piece[1] > size) return false;
+        if (piece[0] < piece[1] && (piece[0] % tile || (piece[1] % tile && piece[1] < size))) return false;
+    }
+    return true;
+}
+
+/* A piece is, for each left and then each right sector, where its states start and stop. Then come the first
+ * strips of the components whose entries are wanted. If none does, the part's own matrices get them. */
 static Route merge_piece(Work work, const PartUnderWay *p, Errand e) {
     Gate g = p->gate;
-    g.plan = p->all, g.merged_states = e.given;
+    Size length = e.given_bytes / sizeof(int32_t), real_count = 0;
+    g.merged_states = e.given;
+    if (length < g.plan.strip_count || !has_whole_tiles(&g)) return MISFIT;
+    if (length == g.plan.strip_count) return merge(work, &g, 0, g.plan.count), SUCCESS;
+    g.plan = p->all;
     g.parts = (Part *)take_doubles(&work, g.plan.count * sizeof(Part) / sizeof(double));
     for (Size k = 0; k < g.plan.count; k++) g.parts[k].is_passed_over = true;
-    Size length = e.given_bytes / sizeof(int32_t), real_count = 0;
-    for (Size i = g.plan.row_strip_count; i < length; i++) {
-        Size first = g.merged_states[i], rows = 0;
+    for (Size i = g.plan.strip_count; i < length; i++) {
+        Size first = g.merged_states[i], sides[2] = {0};
         Component *c = first >= 0 && first < g.plan.strip_count ? g.plan.strips[first].component : NULL;
         if (!c || !part_of(&g, c)->is_passed_over) return MISFIT;
-        for (Size j = 0; j < g.plan.row_strip_count; j++) {
-            Strip *strip = g.plan.strips + j;
-            Size top = g.merged_states[j / 2 * 2], stop = g.merged_states[j / 2 * 2 + 1];
-            if (top < 0 || top > stop || stop > strip->size || (stop % MERGE_ROWS && stop < strip->size)) return MISFIT;
-            if (strip->component == c) strip->start = rows - top, rows += stop - top;
+        for (Size j = 0; j < g.plan.strip_count; j++) {
+            const int32_t *piece = piece_of_strip(&g, j);
+            Size *side = sides + (j >= g.plan.row_strip_count);
+            if (g.plan.strips[j].component == c) g.plan.strips[j].start = *side - piece[0], *side += piece[1] - piece[0];
         }
-        Row row = {(Real *)e.numbers + real_count, (Real *)e.numbers + real_count + c->columns};
-        *part_of(&g, c) = (Part){{.matrix = {row, rows, c->columns, 2 * c->columns, 1, 1}}};
-        real_count += 2 * rows * c->columns;
+        Row row = {(Real *)e.numbers + real_count, (Real *)e.numbers + real_count + sides[1]};
+        *part_of(&g, c) = (Part){{.matrix = {row, sides[0], sides[1], 2 * sides[1], 1, 1}}};
+        real_count += 2 * sides[0] * sides[1];
     }
-    if (length <= g.plan.row_strip_count || real_count * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
+    if (real_count * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
     return merge(work, &g, 0, g.plan.count), SUCCESS;
 }
 
@@ -185,8 +214,8 @@ static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
     if (p->is_weighed) return may_follow_weighing(p, e.action);
     if (e.action == WEIGH_WAVE)
         return !p->slice_count && !p->is_open && !is_in_pieces && e.given_bytes == p->gate.plan.count;
-    if (e.action == MERGE) return p->gate.plan.count == 1 && !p->is_open && !p->gate.has_waves;
-    if (e.action == TAKE_MERGED) return is_in_pieces && !p->is_open && e.given_bytes == c->rows;
+    if (e.action == MERGE) return !p->is_open && !p->gate.has_waves;
+    if (e.action == TAKE_MERGED) return is_in_pieces && p->gate.plan.count == 1 && !p->is_open && e.given_bytes == c->rows + c->columns;
     if (e.action >= WEIGH) return e.action == WEIGH;
     if (!p->slice_count || e.given_bytes != c->columns) return false;
     return p->is_open ? last <= e.action : e.action == SQUARE;

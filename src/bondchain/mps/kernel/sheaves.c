@@ -63,13 +63,13 @@ static Route find_sheaf(PartUnderWay *p, Errand e) {
     Size count = read_sheaf(p, e, &sheaf);
     if (!count || !has_vectors(e, p->gate.plan.components + sheaf.component, count)) return MISFIT;
     const Split *s = &p->gate.parts[sheaf.component].split;
-    Size n = s->matrix.columns, known = p->slice_count && p->found_count <= sheaf.stop ? p->found_count : 0;
+    Size n = s->matrix.columns, stop = p->is_chosen ? p->gate.plan.components->kept : sheaf.stop;
+    Size known = p->slice_count && p->found_count <= stop ? p->found_count : 0;
     Work work = p->gap;
-    Panels z = take_panels(&work, n, p->slice_count ? s->count : sheaf.stop);
+    Panels z = take_panels(&work, n, p->slice_count ? s->count : stop);
     p->found_count = 0;
-    if (known < sheaf.stop && !find_eigenvectors(work, &s->reduction.t, s->eigenvalues, known, sheaf.stop, z))
-        return NO_ROUTE_PASSED;
-    p->found_count = sheaf.stop;
+    if (known < stop && !find_eigenvectors(work, &s->reduction.t, s->eigenvalues, known, stop, z)) return NO_ROUTE_PASSED;
+    p->found_count = stop;
     Matrix vectors = take_matrix(&work, n, count);
     z = panels_of_sheaf(&work, z, sheaf, n, count);
     transform_back(work, &s->reduction, z, vectors);

@@ -28,7 +28,7 @@ class Span(Struct, frozen=True, array_like=True):
     rows: int
     columns: int
     first_row: int  # Among those of the block that the bundle has.
-    block_start: int  # Of the block, or of its sheaf's first state, in the tensor that is put together.
+    block_start: int  # Where its columns begin in the tensor that is put together, less a sheaf's index.
     block_down: int
     first_state: int  # Of the row that lies there.
 
@@ -114,25 +114,39 @@ class Catalogue:
         return self._lacking.get(node, self._block_bytes)
 
     def excerpts(
-        self, wanted: Mapping[Place, range], targets: Mapping[Place, Located], first_number: int = 0
+        self,
+        wanted: Mapping[Place, range],
+        targets: Mapping[Place, Located],
+        first_number: int = 0,
+        columns: Mapping[Place, range] | None = None,
     ) -> list[Excerpt]:
-        """For these rows of these blocks. `targets` says where the blocks go."""
+        """For these rows of these blocks, and all or these `columns`. `targets` says where the blocks go.
+
+        Columns begin at a whole run of a sheaf.
+        """
         found = list[Excerpt]()
         for bundle, blocks in self._blocks:
+            if not (places := sorted(wanted.keys() & blocks.keys())):
+                continue
             sheaf, whole = bundle.sheaf, (0, 1)
             own = (sheaf.index, sheaf.count) if sheaf else whole
             slices, spans = (whole, own) if bundle.kind == BundleKind.LEFT else (own, whole), []
-            for place in sorted(wanted.keys() & blocks.keys()):
-                (start, down, _, columns), rows = blocks[place], wanted[place]
-                top, bottom = rows.start, rows.stop
+            for place in places:
+                (start, down, *_), rows = blocks[place], wanted[place]
+                across = columns[place] if columns else range(self.pattern.right_sizes[place[2]])
+                top, bottom, left, right = rows.start, rows.stop, across.start, across.stop
                 (block_start, block_down, *_), state = targets[place], self._first_states[place[0]]
                 if sheaf and bundle.kind == BundleKind.LEFT:
-                    block_start += sheaf.start
+                    left, right = sheaf.count_below(left), sheaf.count_below(right)
+                    block_start += sheaf.start + left * (sheaf.count - 1)
                 elif sheaf:
                     top, bottom = sheaf.count_below(top), sheaf.count_below(bottom)
                     block_start, state = block_start + sheaf.start * block_down, state + sheaf.start
-                target = block_start, block_down, state
-                spans.append(Span(start + top * down, down, bottom - top, columns, top, *target))
+                if top < bottom and left < right:
+                    target = block_start + left, block_down, state
+                    spans.append(
+                        Span(start + top * down + left, down, bottom - top, right - left, top, *target)
+                    )
             for some in _portions(
                 _joined(spans) if bundle.kind == BundleKind.WHOLE else spans,
                 MOST_EXCERPT_BYTES // self.entry_bytes,
@@ -184,7 +198,7 @@ def excerpt_of_all(bundle: Bundle) -> Excerpt:
 
 
 def cut(entries: Array, excerpt: Excerpt) -> list[Array]:
-    """A view of a bundle's entries for each span. It is flat, unless it is of a whole site and has gaps."""
+    """A view of a bundle's entries for each span. It is flat, unless it has only some of their columns."""
     views = []
     for span in excerpt.spans:
         length = (span.rows - 1) * span.down + span.columns

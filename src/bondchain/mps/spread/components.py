@@ -10,18 +10,22 @@ from typing import NamedTuple
 import numpy as np
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST, TERMS_PER_S
-from bondchain.mps.spread.orders import PartAction, RowRanges
+from bondchain.mps.spread.orders import Area, PartAction
 from bondchain.mps.tensor import Array, Pattern, Place
 
-# These four are the kernel's. The bits of a slice would not be the whole gate's with others.
-BY_GRAM, MERGE_ROWS, DIRECT_UNTIL, WIDE_UNTIL = 0, 256, 256, 3 / 4
+# These five are the kernel's. The bits of a slice would not be the whole gate's with others.
+BY_GRAM, MERGE_ROWS, MERGE_COLUMN_BYTES, DIRECT_UNTIL, WIDE_UNTIL = 0, 256, 2048, 256, 3 / 4
 VECTOR_TERMS = 2.2  # To find one eigenvector, for each entry of its Gram matrix.
-PIECE_COUNT = 4  # A slice makes its rows in so many pieces, and sends each while it makes the next.
+PIECE_COUNT = 4  # A slice squares its rows in so many pieces, and sends each while it makes the next.
+# A merge in pieces grows a corner of the matrix, in a step for each so many columns. The last steps are shorter.
+COLUMNS_PER_GROWTH, LEAST_GROWTHS, MOST_GROWTHS, GROWTH_POWER = 512, 2, 6, 0.8
 UNEVEN_SHARE = 0.3  # A slice may merge so much more or less than its share, to keep within a sector.
 # With each of these, slices share that action and all later ones. Each repeats the earlier ones by itself.
 FIRST_SHARED = PartAction.FIND, PartAction.SQUARE, PartAction.MERGE
 
 Strip = tuple[int, int]  # A sector of an outer bond, and a value of the qubit beside it.
+States = dict[int, range]  # Some of each of some sectors of an outer bond.
+Piece = tuple[States, States]  # Of the left bond and of the right one.
 
 
 class GateTry(NamedTuple):
@@ -89,10 +93,17 @@ class PairComponent:
     def all_terms(self) -> float:
         return sum(self.terms.values())
 
-    def rows_of(self, states: dict[int, range]) -> RowRanges:
-        """Where these states of some left sectors lie in its matrix."""
-        strips = ((rows.start, states[a]) for (a, _), rows in self.row_strips.items() if a in states)
-        return tuple((start + own.start, start + own.stop) for start, own in strips)
+    def area_of(self, piece: Piece) -> Area:
+        """Where this piece lies in its matrix."""
+        rows, columns = (
+            tuple(
+                (at.start + own.start, at.start + own.stop)
+                for (a, _), at in strips.items()
+                if (own := states.get(a))
+            )
+            for strips, states in zip((self.row_strips, self.column_strips), piece, strict=True)
+        )
+        return rows, columns
 
     @cached_property
     def read_places(self) -> list[set[Place]]:
@@ -167,7 +178,7 @@ class GatePart:
     node: str = ""
     slice_index: int = 0
     slice_count: int = 1
-    first_shared: PartAction = PartAction.FIND  # With MERGE, even a lone part merges as its blocks come.
+    first_shared: PartAction = PartAction.FIND  # With MERGE, any part merges as its blocks come.
     # A *wave* is some components that are weighed as soon as their blocks have come. The last is not listed.
     waves: Sequence[list[PairComponent]] = ()
     # Its component and its *kin*, which are made of the same products, if their parts all merge together.
@@ -197,7 +208,9 @@ class GatePart:
 
     def shared_bytes(self, action: PartAction) -> int:
         """Of all its component's rows that are made in this action, if parts exchange them."""
-        if action < self.first_shared or (self.slice_count == 1 and action != PartAction.MERGE):
+        if action < self.first_shared or (
+            self.slice_count == 1 and not (self.kin and action == PartAction.MERGE)
+        ):
             return 0
         (own,) = self.components
         entry_counts = {
@@ -259,15 +272,27 @@ class GatePart:
         edges = np.rint(self.components[0].columns * (1 - np.sqrt(1 - shares))).astype(int).tolist()
         return [range(top, bottom) for top, bottom in pairwise(edges) if top < bottom]
 
-    def merged_pieces(self) -> list[dict[int, range]]:
-        """The states that it merges in each piece, by their left sector."""
-        merged = [(sector, self._own_states(sector)) for sector in self._left_sectors]
-        tiles = [(a, top, min(top + MERGE_ROWS, own.stop)) for a, own in merged for top in own[::MERGE_ROWS]]
-        pieces: dict[int, dict[int, range]] = defaultdict(dict)
-        for number, (sector, top, bottom) in enumerate(tiles):
-            piece = pieces[number * PIECE_COUNT // len(tiles)]
-            piece[sector] = range(piece[sector].start if sector in piece else top, bottom)
-        return list(pieces.values())
+    @cached_property
+    def merged_pieces(self) -> list[Piece]:
+        """All its blocks come side by side, the left ones by rows and the right ones by columns.
+
+        So a corner of each product grows, by some rows and then by some columns. A piece with whole rows
+        would have to wait for all of the right blocks.
+        """
+        components, sizes = self.merging.components, self.attempt.patterns[1].right_sizes
+        rows = {sector: own for sector in self._left_sectors if (own := self._own_states(sector))}
+        columns = {b: range(sizes[b]) for own in components for b, _ in own.column_strips}
+        count = max(own.columns for own in components) // COLUMNS_PER_GROWTH
+        count, width = (
+            min(MOST_GROWTHS, max(LEAST_GROWTHS, count)),
+            MERGE_COLUMN_BYTES // self.attempt.entry_bytes,
+        )
+        shares = [(step / count) ** GROWTH_POWER for step in range(count + 1)]
+        pieces = []
+        for done, share in pairwise(shares):
+            pieces.append((_between(rows, MERGE_ROWS, done, share), _between(columns, width, 0, done)))
+            pieces.append((_between(rows, MERGE_ROWS, 0, share), _between(columns, width, done, share)))
+        return [piece for piece in pieces if all(piece)]
 
     @cached_property
     def _right_places_by_part(self) -> list[set[Place]]:
@@ -292,7 +317,7 @@ class GatePart:
         return sorted({sector for own in self.merging.components for sector, _ in own.row_strips})
 
     @cached_property
-    def _states_by_part(self) -> list[dict[int, range]]:
+    def _states_by_part(self) -> list[States]:
         """The states whose rows each part of the merge makes, by their left sector. They are whole tiles.
 
         Each sector needs other blocks of the right site, so parts meet between two sectors if that is near.
@@ -318,3 +343,14 @@ class GatePart:
         if part_count == 1 or sector not in self._left_sectors:
             return range(self.attempt.patterns[0].left_sizes[sector] * (place == 0))
         return self._states_by_part[place].get(sector, range(0))
+
+
+def _between(states: States, tile: int, first_share: float, last_share: float) -> States:
+    """The whole tiles between these two shares of each sector's states."""
+
+    def edge(own: range, share: float) -> int:
+        return tile * round(share * -(-len(own) // tile))
+
+    return {
+        a: some for a, own in states.items() if (some := own[edge(own, first_share) : edge(own, last_share)])
+    }

@@ -46,7 +46,10 @@ GATE_S_PER_CUT, MOST_CUTS = 2.0, 6  # Placing takes milliseconds. So the longer 
 LOAD_WEIGHT, FETCHING_WEIGHT = 0.1, 0.3  # What a second of each counts for, beside one above the level.
 WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
 WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
-LONE_SHARE = 0.85  # A component with so much of a node's work is merged in pieces, as its blocks come.
+LARGE_SHARE = (
+    0.3  # If a component has so much of a node's work, all may be merged in pieces as their blocks come.
+)
+WAVES_PRICE = 1.1  # Waves are slower than foreseen, since the blocks of later ones share the link.
 LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
 Fits = Callable[[Sequence[GatePart], Hand], bool]  # Has the node room for all these parts?
@@ -220,19 +223,21 @@ class _Workload:
             self._fetched |= blocks
 
     def rest(self, attempt: GateTry, more: dict[GatePart, Blocks]) -> list[GatePart]:
-        """Its whole components. One that is nearly all its work has no others to hide its fetching behind."""
-        whole, hand, parts = self._whole | more, self.hand, []
-        for part, blocks in list(whole.items())[:1]:
-            fetched_bytes = self._lacking_bytes(blocks, {})
-            is_slow = hand.fetching_s(fetched_bytes) > WAVES_FROM * _time_s(part, hand)
-            is_lone = len(part.components) == 1 and part.all_terms > LONE_SHARE * sum(
-                own.all_terms for own in whole
-            )
-            if is_lone and is_slow and fetched_bytes > PIECE_COUNT * LEAST_WAVE_BYTES:
-                parts.append(replace(part, node=hand.node, first_shared=PartAction.MERGE))
-                del whole[part]
+        """Its whole components. If some are large, they are merged in pieces or in waves, as is quicker."""
+        if not (whole := self._whole | more):
+            return []
         components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
-        return parts + [GatePart(attempt, components, hand.node, waves=self._waves(whole))] * bool(whole)
+        in_waves = GatePart(attempt, components, self.hand.node, waves=self._waves(whole))
+        largest, blocks = next(iter(whole.items()))
+        if len(largest.components) > 1 or largest.all_terms < LARGE_SHARE * in_waves.all_terms:
+            return [in_waves]
+        fetched_bytes = self._lacking_bytes(blocks, {})
+        is_slow = self.hand.fetching_s(fetched_bytes) > WAVES_FROM * _time_s(largest, self.hand)
+        if not is_slow or fetched_bytes <= PIECE_COUNT * LEAST_WAVE_BYTES:
+            return [in_waves]
+        in_pieces = GatePart(attempt, components, self.hand.node, first_shared=PartAction.MERGE)
+        pieces_s, waves_s = (deal_s([own], self._catalogues, [self.hand]) for own in (in_pieces, in_waves))
+        return [in_pieces if pieces_s < WAVES_PRICE * waves_s else in_waves]
 
     def _waves(self, whole: dict[GatePart, Blocks]) -> list[list[PairComponent]]:
         """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.

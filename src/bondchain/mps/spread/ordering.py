@@ -1,5 +1,6 @@
 """The order for one part of a gate: what it is to fetch and to compute, and how much memory that takes."""
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
@@ -8,16 +9,16 @@ import numpy as np
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import for_kernel
 from bondchain.mps.spread.bundles import Catalogue, Excerpt, Operand, blocks_in_tensor
-from bondchain.mps.spread.components import GatePart, PairComponent
+from bondchain.mps.spread.components import GatePart, PairComponent, Piece, States
 from bondchain.mps.spread.header import BundleName, SiteHeader
 from bondchain.mps.spread.orders import (
+    Area,
     Audience,
     Exchange,
     PartAction,
     PartName,
     PartOrder,
     PartTerms,
-    RowRanges,
     Wave,
 )
 from bondchain.mps.spread.steps import IMAGE_DOUBLES, plan_in_kernel, row_flags
@@ -91,9 +92,9 @@ class OrderWriter:
             own._replace(places=tuple(sorted(wanted[side]))) for side, own in enumerate(part.attempt.patterns)
         ]
         targets = list(map(blocks_in_tensor, patterns))
-        for batch in _batches(part, wanted):
-            for side in 1, 0:
-                excerpts += self.catalogues[side].excerpts(batch[side], targets[side], len(excerpts))
+        for left, right, columns in _batches(part, wanted):
+            excerpts += self.catalogues[1].excerpts(right, targets[1], len(excerpts), columns)
+            excerpts += self.catalogues[0].excerpts(left, targets[0], len(excerpts))
             batch_sizes.append(len(excerpts) - sum(batch_sizes))
         operands = [
             Operand(pattern.table(), part.attempt.is_single, header.spread.row_factors)
@@ -115,19 +116,32 @@ class OrderWriter:
 
 
 def _batches(part: GatePart, wanted: _Wanted) -> Iterator[_Wanted]:
-    """What each wave needs, or each piece of the merge. The last gets all that is left."""
-    left, right = map(dict, wanted)
+    """What each wave needs, or each piece of the merge. The last gets all that is left.
+
+    After the rows of the left and the right blocks come the columns of the right ones.
+    """
+    left, right = ({place: rows for place, rows in own.items() if rows} for own in wanted)
+    columns = {place: range(part.attempt.patterns[1].right_sizes[place[2]]) for place in right}
     for wave in part.waves:
         places = [set().union(*(own.places[side] for own in wave)) for side in (0, 1)]
-        yield tuple(
+        first, second = (
             {own: rest.pop(own) for own in places[side] & rest.keys()}
             for side, rest in enumerate([left, right])
         )
-    for states in part.merged_pieces()[:-1] if part.first_shared == PartAction.MERGE else ():
-        rows = {place: states[place[0]] for place in left if place[0] in states}
-        yield rows, {place: right.pop(place) for place in part.right_places_for(states) & right.keys()}
-        left |= {place: range(own.stop, left[place].stop) for place, own in rows.items()}
-    yield left, right
+        yield first, second, columns
+    for piece in part.merged_pieces[:-1] if part.first_shared == PartAction.MERGE else ():
+        rows, across = _cut_off(left, piece[0], 0), _cut_off(columns, piece[1], 2)
+        yield rows, {place: right[place] for place in across}, across
+    yield left, right, columns
+
+
+def _cut_off(rest: dict[Place, range], states: States, axis: int) -> dict[Place, range]:
+    """Take from the rest of each block what lies below the end of these states of its sector."""
+    cut = {}
+    for place, own in rest.items():
+        if (sector := place[axis]) in states and own.start < (stop := states[sector].stop):
+            cut[place], rest[place] = range(own.start, stop), range(stop, own.stop)
+    return cut
 
 
 def _waves(part: GatePart) -> Iterator[Wave]:
@@ -149,23 +163,29 @@ def _exchanges(part: GatePart, parts: Sequence[GatePart]) -> Iterator[Exchange]:
     own, merged = part.components[0], part.merging.components
     if part.first_shared == PartAction.MERGE:
         others = [other for other in parts if other.components[0] in merged and other is not part]
-        sectors, pieces = range(len(part.attempt.patterns[0].left_sizes)), []
-        for states in part.merged_pieces() or [{}]:
-            edges = [
-                edge
-                for a in sectors
-                for edge in ((states[a].start, states[a].stop) if a in states else (0, 0))
-            ]
-            given = np.array([*edges, *(each.first_strip for each in merged)], np.int32).tobytes()
-            pieces.append((given, tuple(each.rows_of(states) for each in merged)))
-        count = sum(bool(own.rows_of(states)) for other in others for states in other.merged_pieces())
-        audiences, piece_s = tuple(_audience(each, parts) for each in merged), part.cost_s(PartAction.MERGE)
-        yield Exchange(PartAction.MERGE, audiences, tuple(pieces), piece_s / len(pieces), count)
+        shared, pieces = merged if part.merging.part_count > 1 else (), part.merged_pieces or [({}, {})]
+        made = tuple(
+            (_packed(part, piece, shared), tuple(c.area_of(piece) for c in shared)) for piece in pieces
+        )
+        count = sum(all(own.area_of(piece)) for other in others for piece in other.merged_pieces)
+        sizes = [math.prod(sum(map(len, states.values())) for states in piece) for piece in pieces]
+        s_per_entry = part.cost_s(PartAction.MERGE) / max(1, sum(sizes))
+        audiences, costs_s = tuple(_audience(c, parts) for c in shared), tuple(s_per_entry * n for n in sizes)
+        yield Exchange(PartAction.MERGE, audiences, made, costs_s, count)
     if part.shared_bytes(PartAction.SQUARE):
         count = sum(
             len(other.squared_pieces()) for other in parts if other.components[0] is own and other is not part
         )
-        ranges: list[RowRanges] = [((rows.start, rows.stop),) for rows in part.squared_pieces()] or [()]
-        pieces = [(row_flags(own.columns, rows), (rows,)) for rows in ranges]
-        piece_s = part.cost_s(PartAction.SQUARE) / len(pieces)
-        yield Exchange(PartAction.SQUARE, (_audience(own, parts),), tuple(pieces), piece_s, count)
+        areas: list[Area] = [(((rows.start, rows.stop),), ()) for rows in part.squared_pieces()] or [((), ())]
+        made = tuple((row_flags(own.columns, area[0]), (area,)) for area in areas)
+        costs_s = (part.cost_s(PartAction.SQUARE) / len(made),) * len(made)
+        yield Exchange(PartAction.SQUARE, (_audience(own, parts),), made, costs_s, count)
+
+
+def _packed(part: GatePart, piece: Piece, shared: Sequence[PairComponent]) -> bytes:
+    """As `merge_piece` in kernel/part.c takes it."""
+    left, right = part.attempt.patterns
+    sides = zip(piece, (left.left_sizes, right.right_sizes), strict=True)
+    ranges = (states.get(sector, range(0)) for states, sizes in sides for sector in range(len(sizes)))
+    edges = (edge for own in ranges for edge in (own.start, own.stop))
+    return np.array([*edges, *(own.first_strip for own in shared)], np.int32).tobytes()

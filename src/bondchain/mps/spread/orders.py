@@ -8,7 +8,8 @@ from bondchain.mps.spread.bundles import Excerpt, Operand
 from bondchain.mps.spread.header import BundleName, Sheaf
 from bondchain.mps.tensor import Array
 
-RowRanges = tuple[tuple[int, int], ...]  # Where each of some runs of rows starts and stops.
+RowRanges = tuple[tuple[int, int], ...]  # Where each of some runs of rows, or columns, starts and stops.
+Area = tuple[RowRanges, RowRanges]  # Rows and columns. Those of a Gram matrix go from its diagonal on.
 
 
 class PartAction(IntEnum):
@@ -71,13 +72,13 @@ class Audience(Struct, frozen=True, array_like=True):
 
 
 class Exchange(Struct, frozen=True, array_like=True):
-    """An action that some parts share out by rows."""
+    """An action that some parts share out by rows, or that one takes in pieces as its blocks come."""
 
     action: PartAction
     audiences: tuple[Audience, ...]
-    # What this part makes: for each piece, what the kernel is given, and the rows that go to each audience.
-    pieces: tuple[tuple[bytes, tuple[RowRanges, ...]], ...]
-    piece_s: float  # The cost of each.
+    # What this part makes: for each piece, what the kernel is given, and what goes to each audience.
+    pieces: tuple[tuple[bytes, tuple[Area, ...]], ...]
+    pieces_s: tuple[float, ...]  # The cost of each.
     taken_count: int  # How many pieces it gets from the others.
 
 
@@ -120,7 +121,7 @@ class SharedRows(Struct, frozen=True, eq=False, array_like=True):
     node: str
     numbers: Array  # Flat bytes.
     action: PartAction
-    ranges: RowRanges  # Vectors have none.
+    area: Area = (), ()  # Vectors have none.
     sheaf: Sheaf | None = None  # Only vectors have one.
 
 

@@ -2,8 +2,8 @@
 
 A part works through an *agenda* of actions, and of inputs that it must wait for:
 
-    several components   blocks, [WEIGH_WAVE, blocks, ...]  WEIGH, [FIND, ...]  choice, WRITE
-    a large one          blocks, MERGE, ...  [rows,]  WEIGH, [FIND,]  choice, WRITE
+    small components     blocks, [WEIGH_WAVE, blocks, ...]  WEIGH, [FIND, ...]  choice, WRITE
+    large ones           blocks, MERGE, ...  [rows,]  WEIGH, [FIND, ...]  choice, WRITE
     a slice              blocks, [MERGE, ..., rows,]  [SQUARE, ..., rows,]  WEIGH, [FIND, ...]
                          choice, [FIND, WRITE_SHEAF, ...]  [vectors,]  CHECK
 
@@ -58,7 +58,8 @@ class Part:
         ]
         for exchange in order.exchanges:
             making = partial(self._state.make_rows, exchange)
-            agenda += [Chore(exchange.piece_s, partial(making, *piece)) for piece in exchange.pieces]
+            pieces = zip(exchange.pieces_s, exchange.pieces, strict=True)
+            agenda += [Chore(cost_s, partial(making, *piece)) for cost_s, piece in pieces]
             agenda.append(_Due(exchange.action, exchange.taken_count))
         weighing_s = order.weighing_s - sum(each.cost_s for each in agenda if isinstance(each, Chore))
         agenda += [Chore(weighing_s, self._state.weigh)]

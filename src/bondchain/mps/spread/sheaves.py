@@ -7,9 +7,9 @@ take one sheaf at a time, the last ones narrower, and a slice on a slow machine 
 
 from collections import deque
 from collections.abc import Iterator, Mapping
+from itertools import pairwise
 
 import numpy as np
-from msgspec.structs import replace
 
 from bondchain.mps.spread.components import GatePart, PairComponent
 from bondchain.mps.spread.header import STRIP_COLUMNS, Sheaf
@@ -20,7 +20,9 @@ CLEAR_GAP = 2.0**-19  # Twice the CLUSTER of kernel/eigen/vectors.c, since weigh
 EARLY_SHARE = 0.9  # Of the states that a component is likely to keep.
 EARLY_WEIGHT = 0.5  # Of the lightest that the bond had. A state that weighs less is not found early.
 LEAST_EARLY_SHARE = 0.05  # Of its part's cost. Smaller components are quicker found side by side.
-LEAST_WIDTH, WIDTH_PER_THREAD = 256, 48  # Each sheaf reads all reflectors, so narrower ones cost more.
+LEAST_REST = 0.5  # Of a round's states. Fewer that are left over join it.
+# Each sheaf reads all reflectors, so narrower ones cost more. Its strips should go evenly to the threads.
+LEAST_WIDTH, WIDTH_PER_THREAD = 256, 2 * STRIP_COLUMNS
 
 
 def settled_count(weights: Array, most: int) -> int:
@@ -61,7 +63,7 @@ def _large_components(part: GatePart) -> list[PairComponent]:
 
 
 def _least_width(threads: int) -> int:
-    return STRIP_COLUMNS * -(-max(LEAST_WIDTH, WIDTH_PER_THREAD * threads) // STRIP_COLUMNS)
+    return max(LEAST_WIDTH, WIDTH_PER_THREAD * threads)
 
 
 def _can_even_out(part: GatePart, threads: int) -> bool:
@@ -140,12 +142,12 @@ class SharedSheaves:
             start = stop
 
     def _cut_late(self, start: int, stop: int) -> list[Sheaf]:
-        """Each round has a sheaf for each slice, and takes half of what is left. The last takes all."""
-        sheaves, left = (
-            [],
-            [Sheaf(start, stop, index, len(self._slices)) for index in range(len(self._slices))],
-        )
-        while stop - start >= 2 * left[0].count * self._least_width:
-            sheaves += [replace(own, count=2 * own.count) for own in left]
-            left = [replace(own, index=own.index + own.count, count=2 * own.count) for own in left]
-        return [own for own in sheaves + left if own.width]
+        """Each round has a sheaf for each slice. The light states are the costliest, and so go first."""
+        count, edges = len(self._slices), [start]
+        while (
+            stop - (edge := edges[-1] + max(count * self._least_width, edges[-1] - start))
+            >= (edge - edges[-1]) * LEAST_REST
+        ):
+            edges.append(edge)
+        rounds = reversed(list(pairwise([*edges, stop])))
+        return [own for ends in rounds for index in range(count) if (own := Sheaf(*ends, index, count)).width]

@@ -1,5 +1,6 @@
 """What the steps of a part (part.py) do, on a thread that computes. kernel/part.c has their arithmetic."""
 
+import math
 import struct
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -14,6 +15,7 @@ from bondchain.mps.native import kernel, raise_if_refused
 from bondchain.mps.spread.bundles import Operand, place
 from bondchain.mps.spread.header import BundleName, Sheaf
 from bondchain.mps.spread.orders import (
+    Area,
     Audience,
     Exchange,
     PartAction,
@@ -125,20 +127,13 @@ class Computation:
         self._old_entries = self._old_entries or [operand.allocate() for operand in self._order.operands]
         return list(zip(self._order.operands, self._old_entries, strict=True))
 
-    def make_rows(
-        self, exchange: Exchange, given: bytes, all_ranges: Sequence[RowRanges]
-    ) -> list[SharedRows]:
-        action, made = exchange.action, []
-        is_upper, shares = action == PartAction.SQUARE, list(zip(exchange.audiences, all_ranges, strict=True))
-        sizes = [
-            self._entry_bytes
-            * sum(audience.columns - is_upper * row for own in ranges for row in range(*own))
-            for audience, ranges in shares
-        ]
+    def make_rows(self, exchange: Exchange, given: bytes, areas: Sequence[Area]) -> list[SharedRows]:
+        action, made, shares = exchange.action, [], list(zip(exchange.audiences, areas, strict=True))
+        sizes = [self._entry_bytes * _entry_count(audience, action, area) for audience, area in shares]
         numbers = np.empty(sum(sizes), np.uint8)
         self._act(action, given, numbers)
-        for (audience, ranges), where in zip(shares, sector_slices(sizes), strict=True):
-            made += self._rows_for(audience, numbers[where], action, ranges) if ranges else []
+        for (audience, area), where in zip(shares, sector_slices(sizes), strict=True):
+            made += self._rows_for(audience, numbers[where], action, area) if where.start < where.stop else []
         if action == PartAction.MERGE:
             self.take_rows([rows for rows in made if rows.to == self._order.name])
         return [rows for rows in made if rows.to != self._order.name]
@@ -147,8 +142,10 @@ class Computation:
         for rows in given:
             if rows.sheaf:
                 which = _packed_sheaf(0, rows.sheaf)
+            elif rows.action == PartAction.SQUARE:
+                which = row_flags(self._order.shape[1], rows.area[0])
             else:
-                which = row_flags(self._order.shape[rows.action == PartAction.SQUARE], rows.ranges)
+                which = b"".join(map(row_flags, self._order.shape, rows.area))
             self._act(rows.action.taking, which, rows.numbers)
 
     def weigh_wave(self, flags: bytes) -> None:
@@ -214,16 +211,14 @@ class Computation:
         for own in sheaves:
             if (numbers := self._unwritten[own]) is None:
                 raise _FailedCheck
-            rows = self._rows_for(self._order.slices, numbers, PartAction.FIND, ())
+            rows = self._rows_for(self._order.slices, numbers, PartAction.FIND, ((), ()))
             made += [replace(rows[index], sheaf=own.sheaf) for index in choice.checkers]
         self._own_vectors += [rows for rows in made if rows.to == self._order.name]
         return [rows for rows in made if rows.to != self._order.name]
 
-    def _rows_for(
-        self, to: Audience, numbers: Array, action: PartAction, ranges: RowRanges
-    ) -> list[SharedRows]:
+    def _rows_for(self, to: Audience, numbers: Array, action: PartAction, area: Area) -> list[SharedRows]:
         name, parts = self._order.name, enumerate(to.nodes, to.first_part)
-        return [SharedRows(replace(name, part=part), node, numbers, action, ranges) for part, node in parts]
+        return [SharedRows(replace(name, part=part), node, numbers, action, area) for part, node in parts]
 
     def _act(self, action: PartAction, given: bytes, numbers: Array) -> list[Array]:
         order, threads = self._order, self._threads
@@ -245,6 +240,12 @@ class Computation:
         if action in (PartAction.SQUARE, PartAction.WEIGH):
             self._old_entries = []
         return [tensor[2] for tensor in tensors if tensor]
+
+
+def _entry_count(audience: Audience, action: PartAction, area: Area) -> int:
+    if action == PartAction.SQUARE:
+        return sum(audience.columns - row for own in area[0] for row in range(*own))
+    return math.prod(sum(stop - start for start, stop in ranges) for ranges in area)
 
 
 def _packed_sheaf(component: int, sheaf: Sheaf) -> bytes:
