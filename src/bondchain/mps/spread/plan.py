@@ -146,7 +146,7 @@ class SpreadGate:
             return None
         self._cpu_s += report.times.cpu_s
         self._paths_s[name] += report.times.path_s
-        shared, directions = self._shared.get(part.components[0]), Directions([], [])
+        directions = Directions([], [])
         if isinstance(report, PartFailed):
             return self._try_again()
         if isinstance(report, PartWritten):
@@ -161,8 +161,9 @@ class SpreadGate:
             directions.allotments.extend(self._early_allotments(part.node))
         if len(self._weighed) == len(self._written) == len(self._parts):
             return self._finish()
-        for own in self._shared.values() if directions.choices else filter(None, [shared]):
-            directions.allotments.extend(own.allot())
+        weighing = {own.node for other, own in self._parts.items() if other not in self._weighed}
+        for shared in self._shared.values():
+            directions.allotments.extend(shared.allot(weighing))
         return directions if any(directions) else None
 
     def _begin_deal(self, orders: list[PartOrder], parts: list[GatePart], threads: int) -> None:

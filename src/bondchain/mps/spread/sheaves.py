@@ -6,7 +6,7 @@ take one sheaf at a time, the last ones narrower, and a slice on a slow machine 
 """
 
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from itertools import pairwise
 
 import numpy as np
@@ -51,7 +51,7 @@ def early_sheaves(
 
 def early_cost_s(part: GatePart, threads: int) -> float:
     """Of the vectors that it is likely to find early, if it has the time."""
-    if part.slice_count > 1 and not _can_even_out(part, threads):
+    if part.slice_count > 1 and not can_even_out(part, threads):
         return 0.0
     terms = sum(own.terms[PartAction.FIND] for own in _large_components(part))
     return EARLY_SHARE * part.attempt.s_per_term * terms / part.slice_count
@@ -66,9 +66,11 @@ def _least_width(threads: int) -> int:
     return max(LEAST_WIDTH, WIDTH_PER_THREAD * threads)
 
 
-def _can_even_out(part: GatePart, threads: int) -> bool:
-    """Slices that get only one late sheaf each could not even out what early ones have made uneven."""
-    return part.components[0].likely_kept >= 2 * part.slice_count * _least_width(threads)
+def can_even_out(part: GatePart, threads: int) -> bool:
+    """Whether it is a slice that gets several sheaves. With one each, early ones would only unbalance them."""
+    return part.slice_count > 1 and part.components[0].likely_kept >= 2 * part.slice_count * _least_width(
+        threads
+    )
 
 
 def _order(number: int, part: GatePart, index: int, sheaf: Sheaf) -> SheafOrder:
@@ -83,7 +85,7 @@ class SharedSheaves:
 
     def __init__(self, slices: dict[PartName, GatePart], threads: int) -> None:
         self._slices, self._part = slices, next(iter(slices.values()))
-        self._least_width, self._has_early = _least_width(threads), _can_even_out(self._part, threads)
+        self._least_width, self._has_early = _least_width(threads), can_even_out(self._part, threads)
         self._free = deque[PartName]()
         self._given: dict[PartName, list[SheafOrder]] = {name: [] for name in slices}
         self._order_count = 0
@@ -113,11 +115,17 @@ class SharedSheaves:
         )
         return tuple(checkers) if kept else (), len(early) + len(self._late)
 
-    def allot(self) -> list[Allotment]:
-        """A sheaf for each slice that is free. With the last, all are told that no more will come."""
+    def allot(self, weighing: Collection[str]) -> list[Allotment]:
+        """A sheaf for each slice that is free. With the last, all are told that no more will come.
+
+        The choice waits for the nodes that are still `weighing` other parts, so they get none before it.
+        """
         waiting, new = self._early if self._late is None else self._late, {}
-        while waiting and self._free:
-            name = self._free.popleft()
+        free = [
+            name for name in self._free if self._late is not None or self._slices[name].node not in weighing
+        ]
+        for name in free[: len(waiting)]:
+            self._free.remove(name)
             new[name] = (_order(self._order_count, self._part, 0, waiting.popleft()),)
             self._given[name] += new[name]
             self._order_count += 1
