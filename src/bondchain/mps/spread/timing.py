@@ -10,15 +10,14 @@ those that wait for the choice find most of their vectors meanwhile.
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from statistics import fmean
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from bondchain.mps.spread.bundles import Catalogue
-from bondchain.mps.spread.components import PIECE_COUNT, GatePart, PairComponent
+from bondchain.mps.spread.components import PIECE_COUNT, GatePart
 from bondchain.mps.spread.orders import PartAction
-from bondchain.mps.spread.sheaves import can_even_out, early_cost_s
+from bondchain.mps.spread.sheaves import early_cost_s
 from bondchain.mps.tensor import Place
 
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
@@ -50,7 +49,6 @@ class Stint(NamedTuple):
     tail_s: float  # What is left of the weighing once all that has come.
     writing_s: float
     early_s: float  # So much of the writing can be done before the choice.
-    team: PairComponent | None  # Its writing goes to whichever slices of this are free.
 
     @property
     def alone_s(self) -> float:
@@ -87,30 +85,22 @@ def stint_of(part: GatePart, hand: Hand, fetched_bytes: float) -> Stint:
     )
     writing_s = find_s + max(write_s, vectors_s)
     early_s = early_cost_s(part, hand.threads) / hand.speed
-    team = part.components[0] if can_even_out(part, hand.threads) else None
-    return Stint(crossing_s, merge_s + square_s + weigh_s, weighed_s - crossing_s, writing_s, early_s, team)
+    return Stint(crossing_s, merge_s + square_s + weigh_s, weighed_s - crossing_s, writing_s, early_s)
 
 
 def duration_s(stints_by_hand: Iterable[tuple[Hand, Sequence[Stint]]], node_count: int) -> float:
     """A node takes its stints in Johnson's order: first those that keep its cores busier than its link."""
-    weighed_s = crossing_s = 0.0
-    teams = defaultdict[object, list[tuple[float, float, float]]](list)
-    for number, (hand, stints) in enumerate(stints_by_hand):
+    weighed_s = late_s = unhindered_s = crossing_s = 0.0
+    for hand, stints in stints_by_hand:
         link_s, cores_s = 0.0, hand.load_s / hand.speed * bool(stints)
         for own in sorted(stints, key=_johnsons_rank):
             link_s += own.crossing_s
             cores_s = max(cores_s + own.weighing_s, link_s + own.tail_s)
-        weighed_s, crossing_s = max(weighed_s, cores_s), crossing_s + link_s
-        fixed = [own for own in stints if not own.team]
-        for team, some in (number, fixed), (next((own.team for own in stints if own.team), number), stints):
-            teams[team, some is fixed].append(
-                (cores_s, sum(own.writing_s for own in some), sum(own.early_s for own in some))
-            )
-    ends_s = (
-        fmean(max(cores_s, weighed_s - early_s) + writing_s for cores_s, writing_s, early_s in nodes)
-        for nodes in teams.values()
-    )
-    return max(ends_s) + CROWDING * crossing_s / node_count
+        writing_s = sum(own.writing_s for own in stints)
+        weighed_s, unhindered_s = max(weighed_s, cores_s), max(unhindered_s, cores_s + writing_s)
+        late_s = max(late_s, writing_s - sum(own.early_s for own in stints))
+        crossing_s += link_s
+    return max(weighed_s + late_s, unhindered_s) + CROWDING * crossing_s / node_count
 
 
 def deal_s(parts: Sequence[GatePart], catalogues: Sequence[Catalogue], hands: Sequence[Hand]) -> float:
