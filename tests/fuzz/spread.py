@@ -9,7 +9,7 @@ from bondchain.mps.gate import PRECISIONS, RULES, Truncation, advance
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor, Pattern
 from tests.mps.pairs import bits, knob_set_to, noise, sites_of, with_spectrum
-from tests.mps.spread.dealt import as_program, spread
+from tests.mps.spread.dealt import as_program, small_steps, spread
 from tests.mps.symmetries import charged_gate, graded_gate
 from tests.mps.test_gate import SPECTRA
 
@@ -67,7 +67,7 @@ def spread_gates(seed: int) -> str:
     """Any pair, dealt by the dealer or at random, on any threads."""
     gate, truncation, node_count = _case(seed)
     expected, rng = advance(*as_program(gate), truncation), np.random.default_rng(seed)
-    with knob_set_to("forced_manner", seed % 2):
+    with knob_set_to("forced_manner", seed % 2), small_steps(0.9 + seed % 4 // 2):
         found = spread(gate, truncation, node_count, rng if seed % 5 else None)
     if found is None:
         assert expected[1].wipeouts

@@ -21,7 +21,11 @@ from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import World
 
 GATE_S = 0.5
-SLICING, LEAVING = ("waiting for other slices", "pausing a gather for rows"), "being emptied"
+SLICING, LEAVING = (
+    ("waiting for other slices", "pausing a gather for rows", "between its sheaves"),
+    "being emptied",
+)
+EARLY = "finding before the choice"
 
 
 def test_members_are_harmed_at_every_stage_and_all_answers_are_right():
@@ -39,8 +43,10 @@ def test_all_other_faults_change_only_the_speed_of_spread_gates(family):
 
 
 @cache
-def workload_for(is_sliced):
-    """Only a component of more than 256 columns is cut into slices."""
+def workload_for(is_sliced, is_early=False):
+    """Only a component of more than 256 columns has slices or sheaves. It takes two for one to be early."""
+    if is_early:
+        return Workload(20, brickwork(20, 13), Request(start_bits="01" * 10), 264, symmetry="Z2")
     if is_sliced:
         return Workload(18, brickwork(18, 14), Request(), 136)
     return Workload(6, brickwork(6, 16), Request(start_bits="010101"), 8, seed=1, symmetry="U(1)")
@@ -59,7 +65,7 @@ def member_at(stage):
     with scene(beside=substitutes(), machine_count=5, grace_s=10.0, tick_s=0.1) as cluster:
         cluster.world.run_for(3)
         tuning = Tuning(balance=False, checkpoint_every_s=1.0, run_ahead_layers=2)
-        cluster.submit_workload(workload_for(stage in SLICING), tuning)
+        cluster.submit_workload(workload_for(stage in SLICING, stage == EARLY), tuning)
         if stage == LEAVING:
             drain(cluster, cluster.until(lambda: members_at(cluster, "weighed"))[0])
         yield cluster, cluster.until(lambda: members_at(cluster, stage))[0]

@@ -2,14 +2,14 @@
 
 import math
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from unittest.mock import patch
 
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.mps.spread import plan
+from bondchain.mps.spread import components, plan, sheaves
 from bondchain.mps.spread.bundles import Gathering, cut
 from bondchain.mps.spread.components import FIRST_SHARED, GatePart, Merging
 from bondchain.mps.spread.header import spread_out
@@ -59,6 +59,14 @@ def deal_at_random(rng, attempt, components, _catalogues, hands, *_):
     return [part for index in rng.permutation(len(groups)) for part in groups[index]]
 
 
+@contextmanager
+def small_steps(early_share=0.9):
+    """Small gates get many pieces and sheaves. With a share above 1, some early sheaves are void."""
+    narrow = {"LEAST_WIDTH": 32, "WIDTH_PER_THREAD": 0, "EARLY_SHARE": early_share, "EARLY_WEIGHT": 0}
+    with patch.multiple(sheaves, **narrow), patch.object(components, "COLUMNS_PER_GROWTH", 64):
+        yield
+
+
 def hands_of(count, link_bytes_per_s=math.inf):
     return [Hand(f"n{index}", 1.0, 1, 0.0, math.inf, link_bytes_per_s) for index in range(count)]
 
@@ -73,7 +81,7 @@ class Group:
     def __init__(self, node_count, rng=None):
         self.hands, self.rng = hands_of(node_count), rng
         self.held = {}  # The entries of each bundle, by its holder and its name.
-        self.deals = []
+        self.deals, self.directions = [], []
         self.seen = Counter()  # Of parts that were told to write: their tally, precision and slicing.
 
     def spread(self, site):
@@ -121,6 +129,7 @@ class Group:
                 self.held |= written
                 return outcome
             choices, allotments = outcome or ([], [])
+            self.directions += [outcome] * bool(outcome)
             for own in allotments:
                 events.append((parts[own.name], partial(parts[own.name].take_allotment, over_the_wire(own))))
             for choice in choices:

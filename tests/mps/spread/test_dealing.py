@@ -83,6 +83,16 @@ def test_a_part_that_must_fetch_much_begins_before_it_has_all(holder, has_waves)
     assert (sum(sizes[: order.batch_sizes[0]]) < sum(sizes) / 2) == has_waves
 
 
+def test_a_large_part_merges_a_corner_once_a_fraction_of_each_site_has_come():
+    sizes = (1100, 1100)
+    gate = charged_gate(sizes, modulus=2)
+    (order,) = planned(gate, "far").deal(hands_of(1, 1e9), 0).orders
+    first = order.excerpts[: order.batch_sizes[0]]
+    for index, site in enumerate(gate[:2]):
+        assert 0 < sum(own.size_bytes for own in first if own.bundle.site == index) < 0.5 * site.tensor.nbytes
+    assert sum(own.size_bytes for own in order.excerpts) == sum(site.tensor.nbytes for site in gate[:2])
+
+
 @pytest.mark.parametrize(
     ("holder", "speed", "link_bytes_per_s", "audience_counts"),
     [("far", 1.0, 1e10, [[2], [2]]), ("far", 1.0, 3e7, [[2], [2]]), ("n0", 0.5, 5e7, [[], [0]])],

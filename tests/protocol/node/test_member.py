@@ -22,7 +22,7 @@ def slice_begun():
 
 def test_rows_are_more_urgent_than_a_gather_of_their_layer_until_the_last_has_come():
     parts, order, _ = slice_begun()
-    rows = SharedRows(order.name, order.node, np.empty(0), PartAction.SQUARE, (), 0)
+    rows = SharedRows(order.name, order.node, np.empty(0), PartAction.SQUARE)
     count = sum(each.taken_count for each in order.exchanges)
     assert count
     for _ in range(count):

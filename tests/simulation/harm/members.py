@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from bondchain.protocol.groups import TryName
 from bondchain.protocol.leader.commands import Declare
 from bondchain.readout.request import Request
 from tests.simulation.harm.faults import Faults
@@ -37,6 +38,13 @@ def _has_written(cluster, share):
     return not group.member.parts and any(each.written_in in dealt for each in group.bundles.held.values())
 
 
+def _has_some_sheaves(_, share):
+    """A slice has written a sheaf, and goes on."""
+    group = share.sites.group
+    written = {(held.written_in, name.part) for name, held in group.bundles.held.items()}
+    return any((TryName.of(name), name.part) in written for name in group.member.parts)
+
+
 def _is_being_emptied(_, share):
     attempt = share.attempt
     return share.sites.group.bundles.held and attempt.node.name not in attempt.plan.layout.range_of
@@ -56,6 +64,8 @@ STAGES = {
 # Scripted scenes wait for this one too. Seeds draw only from the others.
 ALL_STAGES = STAGES | {
     "pausing a gather for rows": _pauses_a_gather,
+    "finding before the choice": _any_part(lambda part: part.task and part.is_weighed and not part.is_chosen),
+    "between its sheaves": _has_some_sheaves,
 }
 
 

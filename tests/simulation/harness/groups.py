@@ -17,7 +17,7 @@ from bondchain.mps.watch import Stopped
 from bondchain.protocol.node import spread_gates
 from bondchain.protocol.tasks import PlaceBlocks, ReadBlocks, RunGate, RunStep, StepTaken, TaskDone
 from bondchain.schemas.link_speed import LinkSpeed
-from tests.mps.spread.dealt import deal_at_random
+from tests.mps.spread.dealt import deal_at_random, small_steps
 from tests.simulation.harness import cluster as clusters
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.processes import NodeProcess
@@ -54,7 +54,7 @@ def small_groups(world, gate_s=None, tiny_share=0.05):
         changes["bondchain.mps.spread.plan.deal_parts"] = dealer
     if random.random() < 0.3:
         changes["bondchain.protocol.node.fetching.UNASKED_PAYLOAD_BYTES"] = 0
-    with ExitStack() as stack, constants_set_to(constants):
+    with ExitStack() as stack, constants_set_to(constants), small_steps(early_share=1.2):
         for name, value in changes.items():
             stack.enter_context(patch(name, value))
         yield

@@ -51,7 +51,7 @@ def early_sheaves(
 
 def early_cost_s(part: GatePart, threads: int) -> float:
     """Of the vectors that it is likely to find early, if it has the time."""
-    if part.slice_count > 1 and not can_even_out(part, threads):
+    if part.slice_count > 1 and not _can_even_out(part, threads):
         return 0.0
     terms = sum(own.terms[PartAction.FIND] for own in _large_components(part))
     return EARLY_SHARE * part.attempt.s_per_term * terms / part.slice_count
@@ -66,11 +66,9 @@ def _least_width(threads: int) -> int:
     return max(LEAST_WIDTH, WIDTH_PER_THREAD * threads)
 
 
-def can_even_out(part: GatePart, threads: int) -> bool:
-    """Whether it is a slice that gets several sheaves. With one each, early ones would only unbalance them."""
-    return part.slice_count > 1 and part.components[0].likely_kept >= 2 * part.slice_count * _least_width(
-        threads
-    )
+def _can_even_out(part: GatePart, threads: int) -> bool:
+    """Whether slices get several sheaves each. With one each, early ones would only unbalance them."""
+    return part.components[0].likely_kept >= 2 * part.slice_count * _least_width(threads)
 
 
 def _order(number: int, part: GatePart, index: int, sheaf: Sheaf) -> SheafOrder:
@@ -85,7 +83,7 @@ class SharedSheaves:
 
     def __init__(self, slices: dict[PartName, GatePart], threads: int) -> None:
         self._slices, self._part = slices, next(iter(slices.values()))
-        self._least_width, self._has_early = _least_width(threads), can_even_out(self._part, threads)
+        self._least_width, self._has_early = _least_width(threads), _can_even_out(self._part, threads)
         self._free = deque[PartName]()
         self._given: dict[PartName, list[SheafOrder]] = {name: [] for name in slices}
         self._order_count = 0

@@ -183,7 +183,7 @@ class Computation:
         return PartWritten(self._order.name, PartTimes(), tallies.tobytes())
 
     def choose(self, choice: PartChoice, kept: list[SheafOrder]) -> list[SharedRows]:
-        """Only for a slice, as are the next three. `kept` are those of its early sheaves that are not void."""
+        """Only for a slice, as are the next three. `kept` are its early sheaves that are not void."""
         self._act(PartAction.CHOOSE, _packed(choice), _NOTHING)
         self._unwritten = {own: self._unwritten[own] for own in kept}
         return self._for_checkers(kept, choice)
