@@ -17,7 +17,6 @@ from msgspec.structs import replace as changed
 from bondchain.mps.spread.bundles import Catalogue
 from bondchain.mps.spread.components import (
     FIRST_SHARED,
-    PIECE_COUNT,
     GatePart,
     GateTry,
     Merging,
@@ -46,10 +45,10 @@ GATE_S_PER_CUT, MOST_CUTS = 2.0, 6  # Placing takes milliseconds. So the longer 
 LOAD_WEIGHT, FETCHING_WEIGHT = 0.1, 0.3  # What a second of each counts for, beside one above the level.
 WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
 WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
-LARGE_SHARE = (
-    0.3  # If a component has so much of a node's work, all may be merged in pieces as their blocks come.
-)
-WAVES_PRICE = 1.1  # Waves are slower than foreseen, since the blocks of later ones share the link.
+# A node merges in pieces if one component has so much of its work, or has the lesser share and the merge
+# takes so much of the fetching's time.
+LONE_SHARE, LARGE_SHARE, HIDING_SHARE = 0.85, 0.3, 0.4
+LEAST_PIECED_BYTES = 2**21
 LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
 Fits = Callable[[Sequence[GatePart], Hand], bool]  # Has the node room for all these parts?
@@ -223,21 +222,25 @@ class _Workload:
             self._fetched |= blocks
 
     def rest(self, attempt: GateTry, more: dict[GatePart, Blocks]) -> list[GatePart]:
-        """Its whole components. If some are large, they are merged in pieces or in waves, as is quicker."""
+        """Its whole components."""
         if not (whole := self._whole | more):
             return []
         components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
-        in_waves = GatePart(attempt, components, self.hand.node, waves=self._waves(whole))
-        largest, blocks = next(iter(whole.items()))
-        if len(largest.components) > 1 or largest.all_terms < LARGE_SHARE * in_waves.all_terms:
-            return [in_waves]
-        fetched_bytes = self._lacking_bytes(blocks, {})
-        is_slow = self.hand.fetching_s(fetched_bytes) > WAVES_FROM * _time_s(largest, self.hand)
-        if not is_slow or fetched_bytes <= PIECE_COUNT * LEAST_WAVE_BYTES:
-            return [in_waves]
-        in_pieces = GatePart(attempt, components, self.hand.node, first_shared=PartAction.MERGE)
-        pieces_s, waves_s = (deal_s([own], self._catalogues, [self.hand]) for own in (in_pieces, in_waves))
-        return [in_pieces if pieces_s < WAVES_PRICE * waves_s else in_waves]
+        part = GatePart(attempt, components, self.hand.node)
+        if self._suits_pieces(part, whole):
+            return [replace(part, first_shared=PartAction.MERGE)]
+        return [replace(part, waves=self._waves(whole))]
+
+    def _suits_pieces(self, part: GatePart, whole: dict[GatePart, Blocks]) -> bool:
+        """Pieces hide the fetching only behind the merge. Waves hide it behind others' weighing, if any."""
+        hand, largest = self.hand, next(iter(whole))
+        if len(largest.components) > 1 or largest.all_terms < LARGE_SHARE * part.all_terms:
+            return False
+        fetched_bytes = self._lacking_bytes({key: 1.0 for own in whole.values() for key in own}, {})
+        fetching_s, merge_s = hand.fetching_s(fetched_bytes), part.cost_s(PartAction.MERGE) / hand.speed
+        is_slow = fetching_s > WAVES_FROM * _time_s(part, hand) and fetched_bytes > LEAST_PIECED_BYTES
+        is_lone = largest.all_terms > LONE_SHARE * part.all_terms
+        return is_slow and (is_lone or merge_s > HIDING_SHARE * fetching_s)
 
     def _waves(self, whole: dict[GatePart, Blocks]) -> list[list[PairComponent]]:
         """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.
