@@ -65,9 +65,9 @@ from bondchain.runtime.trace import tracer_if_wanted
 from bondchain.system.memory import (
     Budget,
     FirstLimits,
+    Spares,
     free_unused_memory,
     limit_heaps,
-    room_bytes,
     threads_that_fit,
 )
 from bondchain.system.reservation import Reservation
@@ -138,7 +138,8 @@ class NodeProcess:
             permit_key=trust.permit_key,
             is_port_kept=is_port_kept,
         )
-        self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes, pool.stop), 0.0
+        spares = Spares(kernel.spare_bytes, kernel.allow_spares)
+        self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes, pool.stop, spares), 0.0
         self._first_limits = FirstLimits()
         pool.is_wanted = True
         # A coordinator that cannot confine an upload takes none but the operator's.
@@ -223,7 +224,7 @@ class NodeProcess:
         The memory is not kept reserved, or a guest could hold up all tasks.
         """
         try:
-            if needed_bytes > room_bytes():
+            if needed_bytes > self._budget.room_for(needed_bytes):
                 self._budget.reserve(needed_bytes)
                 self._budget.release(needed_bytes)
         except OutOfMemory as refusal:
@@ -287,6 +288,7 @@ class NodeProcess:
         if now_s - self._measured_s >= MEASURE_EVERY_S:
             self._measured_s = now_s
             self._memory_bytes = self._budget.limit_bytes()
+            self._budget.allow_spares(are_wanted=self._free_memory_at_s < math.inf)
             self._is_low_on_memory = self._budget.is_low_on_memory()
             self._recorder.note_memory(is_large=self._budget.is_half_used())
             self._moving_backlogs = self._find_moving_backlogs()

@@ -89,6 +89,13 @@ class _OwnLimit:
 _own_limit = _OwnLimit()
 
 
+class Spares(NamedTuple):
+    """Pages that are free, but kept for reuse (mps/kernel/pages.c). To the system they are in use."""
+
+    size_bytes: Callable[[], int] = int
+    allow: Callable[[int], None] = lambda size_bytes: None
+
+
 def limit_own_memory(size_bytes: int | None, children_bytes: Callable[[], int] = int) -> None:
     _own_limit.size_bytes, _own_limit.children_bytes = size_bytes, or_as_before(children_bytes)
 
@@ -146,10 +153,14 @@ def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
 
     `reusable_bytes` is address space that the allocator holds but does not use.
     """
+    return min(_shared_room(root), _own_room(reusable_bytes)) - RESERVE_BYTES
+
+
+def _shared_room(root: Path = Path("/")) -> int:
+    """What is left by the limits that other programs draw on too."""
     machine = _machine_memory()
-    rooms = [machine.available - int(RESERVE_SHARE * machine.total), _own_room(reusable_bytes)]
-    rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _limited_groups(root)]
-    return min(rooms) - RESERVE_BYTES
+    rooms = [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _limited_groups(root)]
+    return int(min([machine.available - int(RESERVE_SHARE * machine.total), *rooms]))
 
 
 def _room_for_claim(least_bytes: int, reusable_bytes: int = 0) -> int:
@@ -191,10 +202,11 @@ class Budget:
         share_bytes: int,
         children_bytes: Callable[[], int] = lambda: 0,
         end_idle_children: Callable[[], None] = lambda: None,
+        spares: Spares | None = None,
     ) -> None:
         """`share_bytes` is this node's part of `total_bytes`. What its child processes use counts too."""
         self._share_bytes, self._children_bytes = share_bytes, or_as_before(children_bytes)
-        self._end_idle_children = end_idle_children
+        self._end_idle_children, self._spares = end_idle_children, spares or Spares()
         self._idle_bytes, self._first_address_limit = _resident_bytes(), _address_limit()
         self._allowance_bytes, self._measured_s = 0, 0.0
         self._reserved_bytes = 0  # For the tasks under way.
@@ -242,11 +254,28 @@ class Budget:
             does_any_wait = self._is_overtaken or self._next_in_line.locked()
             return not does_any_wait and self._take_if_it_fits(needed_bytes)
 
+    def allow_spares(self, are_wanted: bool) -> None:
+        """They are kept only while half of the node's memory, and half of the machine's, stays free."""
+        allowed_bytes = 0
+        if are_wanted:
+            own_bytes = self.limit_bytes() // 2 - self._idle_bytes - self._used_bytes()
+            shared_bytes = _shared_room() + self._spares.size_bytes() - total_bytes() // 2
+            allowed_bytes = max(0, min(own_bytes, shared_bytes))
+        self._spares.allow(allowed_bytes)
+
+    def room_for(self, needed_bytes: int) -> int:
+        """`room_bytes`, with the spares given up if it would else be less than is needed."""
+        if (room := room_bytes()) >= needed_bytes or not self._spares.size_bytes():
+            return room
+        self._spares.allow(0)
+        return room_bytes()
+
     def _take_if_it_fits(self, needed_bytes: int) -> bool:
         if time.monotonic() - self._measured_s > UNCHECKED_S:
             self._allowance_bytes = 0
         if needed_bytes > self._allowance_bytes:
-            if (room := room_bytes() - self._reserved_bytes) < needed_bytes:
+            room = self.room_for(needed_bytes + self._reserved_bytes) - self._reserved_bytes
+            if room < needed_bytes:
                 return False
             self._renew_allowance(needed_bytes, room)
         self._take(needed_bytes)
@@ -270,7 +299,7 @@ class Budget:
             is_allowance_fresh = time.monotonic() - self._measured_s <= UNCHECKED_S
             if not (is_allowance_fresh and needed_bytes <= self._allowance_bytes):
                 others_bytes = self._reserved_bytes - reserved_bytes
-                if (room := room_bytes() - others_bytes) < needed_bytes:
+                if (room := self.room_for(needed_bytes + others_bytes) - others_bytes) < needed_bytes:
                     if others_bytes:
                         return None
                     measure = partial(_room_for_claim, least_bytes)
@@ -287,7 +316,8 @@ class Budget:
 
     def limit_bytes(self) -> int:
         """What this node may use. Limits can be set at any time, so this can change."""
-        return max(0, min(self._share_bytes, total_bytes(), self._used_bytes() + _own_room()))
+        own_bytes = self._used_bytes() + self._spares.size_bytes() + _own_room()
+        return max(0, min(self._share_bytes, total_bytes(), own_bytes))
 
     def is_low_on_memory(self) -> bool:
         """A task was refused because of other programs, and they have not given the memory back."""
@@ -339,6 +369,7 @@ class Budget:
     def _make_room(self, needed_bytes: int, measure: Callable[..., int]) -> int:
         """No other task runs, so all that can help is to free what is idle and wait a little."""
         self._end_idle_children()
+        self._spares.allow(0)
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
         while (room := measure(reusable_bytes=free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:
@@ -351,7 +382,8 @@ class Budget:
         return room
 
     def _used_bytes(self) -> int:
-        return max(0, _resident_bytes() - self._idle_bytes) + self._children_bytes()
+        held_bytes = _resident_bytes() - self._spares.size_bytes()
+        return max(0, held_bytes - self._idle_bytes) + self._children_bytes()
 
 
 class FirstLimits:

@@ -39,6 +39,8 @@ void *data_in_pages(void *pages, Size bytes); /* From then on, `free_data` gives
 void *take_pages(Size bytes);                 /* Huge ones as far as they fill the bytes, or NULL. */
 void give_back_pages(void *pages, Size bytes);
 EXPORT void keep_spares(int change); /* 1 as a large piece of work begins, and -1 as it ends. See pages.c. */
+EXPORT void allow_spares(Size bytes); /* So many may be kept beside the pages that are now in use. */
+EXPORT Size spare_bytes(void);
 
 /* ---- work.c and pool.c: scratch memory and threads ---- */
 

@@ -39,8 +39,8 @@ Size claim(Size least, Size most) {
 /* Touching fresh memory in small pages takes ten times as long as writing to it, and what one thread has
  * given back to `malloc` is of no use to the others. So a large tensor has huge pages of its own. */
 void *allocate_data(Size bytes) {
-    Size mapped_bytes =
-        bytes < MAPPED_FROM_BYTES ? 0 : ROUND_UP(HEADER_BYTES + bytes, LARGEST_SMALL_PAGE_BYTES);
+    Size page_bytes = are_spares_allowed() ? HUGE_PAGE_BYTES : LARGEST_SMALL_PAGE_BYTES; /* Whole ones join again. */
+    Size mapped_bytes = bytes < MAPPED_FROM_BYTES ? 0 : ROUND_UP(HEADER_BYTES + bytes, page_bytes);
     char *start = mapped_bytes ? take_pages(mapped_bytes) : malloc(HEADER_BYTES + bytes);
     if (!start) return NULL;
     if (mapped_bytes) close_memory(start + HEADER_BYTES + bytes, mapped_bytes - HEADER_BYTES - bytes);

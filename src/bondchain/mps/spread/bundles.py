@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.lib.stride_tricks import as_strided
 
-from bondchain.mps.native import kernel, raise_if_refused
+from bondchain.mps.native import empty_in_pages, kernel, raise_if_refused
 from bondchain.mps.site import Site
 from bondchain.mps.spread.header import Bundle, BundleKind, BundleName, SiteHeader, count_in_slice
 from bondchain.mps.tensor import Array, Pattern, Place, read_pattern
@@ -58,7 +58,7 @@ class Operand(Struct, frozen=True, array_like=True):
     def allocate(self, has_entries: bool = True) -> Array:
         """The pages of rows that are never placed are never touched."""
         entry_count = read_pattern(self.table).entry_count if has_entries else 0
-        return np.empty(entry_count, np.complex64 if self.is_single else complex)
+        return empty_in_pages(entry_count, np.complex64 if self.is_single else complex)
 
 
 class Located(NamedTuple):
@@ -215,7 +215,7 @@ class Gathering:
         wanted = {own: range(left_sizes[own[0]]) for own in places}
         self.excerpts = tuple(Catalogue(header).excerpts(wanted, blocks_in_tensor(tensor.pattern)))
         self.size_bytes = tensor.nbytes
-        self._entries = np.empty(tensor.entry_count, tensor.data.dtype)
+        self._entries = empty_in_pages(tensor.entry_count, tensor.data.dtype)
         self._missing = set(range(len(self.excerpts)))
 
     def place(self, number: int, blocks: Sequence[Array]) -> None:

@@ -20,7 +20,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from bondchain.mps.cost import TERMS_PER_S
-from bondchain.mps.native import kernel, raise_if_refused
+from bondchain.mps.native import empty_in_pages, kernel, raise_if_refused
 from bondchain.mps.spread.bundles import Operand, place
 from bondchain.mps.spread.header import BundleName, count_in_slice
 from bondchain.mps.spread.orders import (
@@ -252,7 +252,7 @@ class _Computation:
             * sum(audience.columns - is_upper * row for own in ranges for row in range(*own))
             for audience, ranges in shares
         ]
-        numbers = np.empty(sum(sizes), np.uint8)
+        numbers = empty_in_pages(sum(sizes))
         self._act(action, given, numbers)
         for (audience, ranges), where in zip(shares, sector_slices(sizes), strict=True):
             made += self._rows_for(audience, numbers[where], action, ranges) if ranges else []
@@ -284,7 +284,7 @@ class _Computation:
     def find(self, choice: PartChoice, checkers: list[int]) -> list[SharedRows]:
         terms = self._order.terms
         count = count_in_slice(choice.kept[0], terms.slice_index, terms.slice_count)
-        numbers = np.empty(count * self._order.shape[1] * self._entry_bytes, np.uint8)
+        numbers = empty_in_pages(count * self._order.shape[1] * self._entry_bytes)
         self._act(PartAction.FIND, _packed(choice), numbers)
         rows = self._rows_for(self._order.slices, numbers, PartAction.FIND, ())
         self._own_vectors = [rows[index] for index in checkers if index == terms.slice_index]

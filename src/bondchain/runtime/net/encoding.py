@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from bondchain.mps.native import empty_in_pages
 from bondchain.protocol.groups import Cargo
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.runtime.net.precedence import INWARD
@@ -139,10 +140,11 @@ class FrameReader:
             return self._read_cargo(description)
         dtype, shape, inline = description
         self._take(math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize)
-        array = np.empty(shape, _NUMBER_TYPES[dtype])
         if inline is not None:
+            array = np.empty(shape, _NUMBER_TYPES[dtype])
             _bytes_of(array)[:] = inline
         else:
+            array = empty_in_pages(math.prod(shape), _NUMBER_TYPES[dtype]).reshape(shape)
             with INWARD.crossing(self._is_moving):
                 self._receive(_bytes_of(array), is_cargo=False)
         return array
@@ -150,7 +152,7 @@ class FrameReader:
     def _read_cargo(self, forms: list[tuple[str, list[int]]]) -> Cargo:
         sizes = [math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize for dtype, shape in forms]
         self._take(sum(sizes))
-        data = np.empty(sum(sizes), np.uint8)
+        data = empty_in_pages(sum(sizes))
         if data.size:
             with INWARD.crossing(self._is_moving):
                 self._receive(data.data, is_cargo=True)
