@@ -41,6 +41,7 @@ Release 0.3 added these:
 | [second-look.md](gate/second-look.md) | The kernel of 0.3 under sanitisers, and an attempt to break its dropped tails |
 | [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
 | [memory.md](gate/memory.md) | Gates and readings claim the memory that their blocks take, and a gate needs less of it |
+| [spare-pages.md](gate/spare-pages.md) | A node keeps freed pages, since fresh ones can cost 2 s a GiB |
 | [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
 | [vain-tries.md](gate/vain-tries.md) | What failed tries in single precision cost, and why no forecast replaces them |
 | [mixed-precision.md](gate/mixed-precision.md) | Only the light rows, and the light corner of the eigenproblem, in single precision |

@@ -246,3 +246,27 @@ FirstLimits().note("r1")
 assert budget.reserve(2**20) == 2**20 and budget.refusal(2**40).needed_bytes == 2**40
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize(
+    ("used_mib", "spare_mib", "free_mib", "are_wanted", "allowed_mib"),
+    [
+        (100, 0, 7000, True, 900),  # Half of the node's share.
+        (100, 800, 7000, True, 900),
+        (1200, 50, 6000, True, 0),
+        (100, 200, 4100, True, 300),  # Half of the machine.
+        (100, 200, 3000, True, 0),
+        (100, 200, 7000, False, 0),
+    ],
+)
+def test_spare_pages_are_kept_only_while_half_of_the_memory_is_free(
+    monkeypatch, used_mib, spare_mib, free_mib, are_wanted, allowed_mib
+):
+    allowed = []
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: 0)
+    budget = Budget(2000 * MIB, spares=memory.Spares(lambda: spare_mib * MIB, allowed.append))
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: (used_mib + spare_mib) * MIB)
+    monkeypatch.setattr(memory, "_shared_room", lambda: free_mib * MIB)
+    monkeypatch.setattr(memory, "total_bytes", lambda: 8000 * MIB)
+    budget.allow_spares(are_wanted)
+    assert allowed == [allowed_mib * MIB]
