@@ -47,7 +47,7 @@ WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighi
 WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
 # A node merges in pieces if one component has so much of its work, or has the lesser share and the merge
 # takes so much of the fetching's time.
-LONE_SHARE, LARGE_SHARE, HIDING_SHARE = 0.85, 0.3, 0.4
+LONE_SHARE, LARGE_SHARE, HIDING_SHARE = 0.85, 0.3, 0.7
 LEAST_PIECED_BYTES = 2**21
 LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 

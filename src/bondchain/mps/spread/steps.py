@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from bondchain.mps.cost import TERMS_PER_S
-from bondchain.mps.native import kernel, raise_if_refused
+from bondchain.mps.native import empty_in_pages, kernel, raise_if_refused
 from bondchain.mps.spread.bundles import Operand, place
 from bondchain.mps.spread.header import BundleName, Sheaf
 from bondchain.mps.spread.orders import (
@@ -130,7 +130,7 @@ class Computation:
     def make_rows(self, exchange: Exchange, given: bytes, areas: Sequence[Area]) -> list[SharedRows]:
         action, made, shares = exchange.action, [], list(zip(exchange.audiences, areas, strict=True))
         sizes = [self._entry_bytes * _entry_count(audience, action, area) for audience, area in shares]
-        numbers = np.empty(sum(sizes), np.uint8)
+        numbers = empty_in_pages(sum(sizes))
         self._act(action, given, numbers)
         for (audience, area), where in zip(shares, sector_slices(sizes), strict=True):
             made += self._rows_for(audience, numbers[where], action, area) if where.start < where.stop else []
@@ -165,7 +165,7 @@ class Computation:
     def find(self, own: SheafOrder, choice: PartChoice | None) -> list[SharedRows]:
         """Before the choice, a failure proves nothing. The sheaf may not be kept."""
         size_bytes = own.sheaf.width * self._order.widths[own.component] * self._entry_bytes
-        numbers, self._unwritten[own] = np.empty(size_bytes, np.uint8), None
+        numbers, self._unwritten[own] = empty_in_pages(size_bytes), None
         with suppress(_FailedCheck):
             self._act(PartAction.FIND, _packed_sheaf(own.component, own.sheaf), numbers)
             self._unwritten[own] = numbers
