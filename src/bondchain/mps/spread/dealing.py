@@ -48,7 +48,7 @@ WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of a
 # A node merges in pieces if one component has so much of its work, or has the lesser share and the merge
 # takes so much of the fetching's time.
 LONE_SHARE, LARGE_SHARE, HIDING_SHARE = 0.85, 0.3, 0.7
-LEAST_PIECED_BYTES = 2**21
+LEAST_PIECED_BYTES, LEAST_HIDDEN_S = 2**21, 0.1  # Pieces of many components take 5 ms to order.
 LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
 Fits = Callable[[Sequence[GatePart], Hand], bool]  # Has the node room for all these parts?
@@ -240,7 +240,7 @@ class _Workload:
         fetching_s, merge_s = hand.fetching_s(fetched_bytes), part.cost_s(PartAction.MERGE) / hand.speed
         is_slow = fetching_s > WAVES_FROM * _time_s(part, hand) and fetched_bytes > LEAST_PIECED_BYTES
         is_lone = largest.all_terms > LONE_SHARE * part.all_terms
-        return is_slow and (is_lone or merge_s > HIDING_SHARE * fetching_s)
+        return is_slow and (is_lone or merge_s > HIDING_SHARE * fetching_s > LEAST_HIDDEN_S)
 
     def _waves(self, whole: dict[GatePart, Blocks]) -> list[list[PairComponent]]:
         """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.

@@ -21,7 +21,7 @@ from bondchain.mps.spread.sheaves import early_cost_s
 from bondchain.mps.tensor import Place
 
 HANDLING_S_PER_BYTE = 1e-9  # What a node's cores spend on each byte that it is sent or sends.
-FIRST_PIECE_SHARE = 0.4  # Of the time that a part's blocks take, a merge in pieces cannot use so much.
+FIRST_PIECE_SHARE = 0.5  # Of the time that a part's blocks take, a merge in pieces cannot use so much.
 CROWDING = 0.2  # Holders' links are busy too. That adds this share of the time that the mean link carries.
 
 Blocks = dict[tuple[int, Place], float]  # Of the left or the right old site, with the share that is read.
