@@ -126,6 +126,7 @@ def test_processes_that_die_at_unrelated_gates_never_cost_a_run_its_groups(cause
             cluster.crash(member_at_work(cluster), 1.0, cause)
             cluster.until(lambda attempt=attempt: cluster.run.attempt == attempt)
             assert cluster.run.failure_history.is_quarantined
+            assert cluster.until(lambda: cluster.run.plan).suspect_layers == (0, 0)  # Those run whole.
             cluster.until(is_saved_beyond_the_loss)
         cluster.finish()
 

@@ -43,6 +43,12 @@ class Case:
     def save(self, begun):
         self._draft.save(begun=(begun,))
 
+    def lose_a_machine(self, layer, has_saved):
+        """Small sites are far ahead. Says whether the run is then quarantined."""
+        reached = LayersReached(layer, layer + 50)
+        self._failure_tracker.see_loss(self._draft, Loss("n0"), reached, ("n0", "n1"), has_saved)
+        return self._draft.run.failure_history.is_quarantined
+
     def fail(self, failure, *nodes, was_even=True, layer=0):
         """The attempt has these nodes, and the first gives up. Returns what the run asks for next."""
         self._failure_tracker.see_loss(
@@ -52,6 +58,12 @@ class Case:
         if run.failure_history.is_set_aside:
             return "set aside"
         return self._failure_tracker.quarantine(run) if run.phase == "active" else "failed"
+
+
+def test_lost_machines_quarantine_a_run_only_once_it_saves_nothing_in_between():
+    case = Case(1, 1)
+    assert not any(case.lose_a_machine(layer, has_saved=True) for layer in (10, 12, 14, 16))
+    assert case.lose_a_machine(16, has_saved=False)
 
 
 def test_a_large_state_is_tried_alone_and_then_on_ever_more_nodes():

@@ -269,11 +269,12 @@ class Controller(ABC):
     def _give_up(self, draft: Draft, stall: Stall) -> None:
         """End the attempt. If the run may be to blame, this can also quarantine it or fail it."""
         self.health.charge_for_loss(stall, self.unsaved_s(draft.run, draft.saved))
+        has_saved = draft.run.plan is not None and draft.saved.newest_layer > draft.plan.start_layer
         self._end_attempt(draft, RunEvent.ATTEMPT_LOST, stall.reason)
         if stall.loss:
             had_throughout = tuple(name for name in self._always_had if name in self._has_now)
             reached = self._layers_reached(draft.saved)
-            self.failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
+            self.failure_tracker.see_loss(draft, stall.loss, reached, had_throughout, has_saved)
             if draft.run.phase != "active":
                 self._step(RunEvent.CANNOT_GO_ON)
 

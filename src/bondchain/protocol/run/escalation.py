@@ -93,6 +93,12 @@ class LostAttempt(Struct, frozen=True):
     threads: int  # Of the nodes that it had throughout.
     node_bytes: int  # The memory of the node that failed.
     part_share: float = 1.0  # Members could leave a node with so much of a large gate.
+    has_made_checkpoint: bool = False  # Of one chain, in this attempt.
+
+    @property
+    def may_be_chance(self) -> bool:
+        """Nothing points to the run, and it is getting on. A harmful gate would soon stop its checkpoints."""
+        return self.has_made_checkpoint and (self.record is None or self.record.failure.kind == "killed")
 
     @property
     def can_be_shared(self) -> bool:
@@ -133,6 +139,7 @@ def judge(before: FailureHistory, lost: LostAttempt, prospects: Prospects) -> Ru
     record, reached = lost.record, lost.reached
     rule = RULES[record.failure.kind if record else None]
     is_repeat = before.level > Level.CLEAR and reached.passed_layer <= before.failed_layer
+    is_repeat &= not lost.may_be_chance
     points_to_run = record is not None and rule.repeats < NEVER and not _shows_sickness(record)
     places = record.failure.places if record else ()
     # How far the other sites had got when the very same gate failed again is only chance.

@@ -140,8 +140,18 @@ class FailureTracker:
             if history.is_quarantined:
                 draft.record("released")
 
-    def see_loss(self, draft: Draft, loss: Loss, reached: LayersReached, granted: tuple[str, ...]) -> None:
-        """Note that the attempt on the `granted` nodes is lost. This may quarantine the run, or end it."""
+    def see_loss(
+        self,
+        draft: Draft,
+        loss: Loss,
+        reached: LayersReached,
+        granted: tuple[str, ...],
+        has_saved: bool = False,
+    ) -> None:
+        """Note that the attempt on the `granted` nodes is lost. This may quarantine the run, or end it.
+
+        `has_saved` says that the attempt has made a checkpoint.
+        """
         run, roster, failure = draft.run, self._roster, loss.failure
         saved_work = len(draft.saved.batches), sum(each.gates_done for each in draft.saved.begun)
         lost = LostAttempt(
@@ -152,6 +162,7 @@ class FailureTracker:
             threads=sum(node.threads for node in roster.identities(granted)),
             node_bytes=roster.nodes[loss.node].memory_bytes if failure else 0,
             part_share=loss.part_share,
+            has_made_checkpoint=has_saved,
         )
         before, prospects = run.failure_history, self._prospects(run, granted, loss.helpful)
         ruling = judge(before, lost, prospects)
@@ -280,14 +291,15 @@ def suspect_layers(history: FailureHistory, has_members: bool = False) -> tuple[
     """The start and stop of the layers whose gates and readings the next attempt must run one at a time.
 
     That is slow, and not worth it for the kernel's first kill, which having nodes of its own usually cures.
-    Those gates run whole, so after a refusal of memory a layout that `has_members` has no such layers.
+    Those gates run whole. So a layout that `has_members` has no such layers after a refusal of memory, nor
+    if the failure has named its gates anyway.
     """
     failures = [record.failure for record in history.failures if not record.failure.is_of_control]
     failures = [failure for failure in failures if failure.kind != "killed"]
     places = [place for failure in failures[-1:] for place in failure.places if place.work != "load"]
     if not places or [failure.kind for failure in failures] == ["oom kill"]:
         return 0, 0
-    if has_members and failures[-1].is_harmless_shortage:
+    if has_members and (failures[-1].is_harmless_shortage or not any(each.is_batch for each in places)):
         return 0, 0
     return min(place.first_layer for place in places), max(place.last_layer for place in places) + 1
 
