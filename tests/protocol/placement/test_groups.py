@@ -231,6 +231,57 @@ def test_members_that_were_away_are_taken_back_and_nobody_else_moves(sites_at_ca
     assert all(driver.layout.range_of[name].node == own.node for name, own in old.range_of.items())
 
 
+def u1_job(sites_at_cap: int = 32, count: int = 96) -> tuple[Driver, ChainState, list[Worker]]:
+    workers = [replace(each, threads=8) for each in crew(count, LinkSpeed(1e-3, 2.5e8))]
+    return planned(state := peak(64, 16384, sites_at_cap, 0.15), workers), state, workers
+
+
+def test_a_member_that_goes_when_no_spare_is_left_moves_no_cut_and_is_taken_back() -> None:
+    driver, state, _ = u1_job(36)
+    workers, old = [each for each in driver.workers if each.name in driver.layout.range_of], driver.layout
+    for gone in old.members[40], old.members[-3]:
+        driver.workers = [each for each in workers if each.name != gone]
+        driver.run(state, for_s=1)
+        assert driver.layout.by_node == old.by_node and len(driver.layout.range_of) == len(workers) - 1
+        driver.workers = workers
+        driver.run(state, for_s=30)
+        assert driver.layout.by_node == old.by_node and gone in driver.layout.members
+
+
+def test_a_group_that_a_loss_has_left_short_gets_a_member_of_a_larger_one() -> None:
+    driver, state, _ = u1_job()
+    old = driver.layout
+    short = next(own for own in old.ranges if len(own.group) == 5 and own.start > 24)
+    smaller = replace(short, members=short.members[:-1], inner_cuts=short.inner_cuts[:-1])
+    driver.layout = replace(old, ranges=tuple(smaller if own == short else own for own in old.ranges))
+    driver.workers = [each for each in driver.workers if each.name in driver.layout.range_of]
+    driver.run(state, for_s=200)
+    assert driver.layout.by_node == old.by_node and len(driver.layout.range_of[short.node].group) == 5
+    assert len(set(old.ranges) - set(driver.layout.ranges)) == 2
+
+
+def test_nodes_that_lagged_when_they_last_worked_are_taken_back_once_they_are_needed() -> None:
+    driver, state, workers = u1_job(36)
+    slow = set(driver.layout.members[10:40:12])
+    driver.workers = [replace(each, speed=1.0 if each.name in slow else 3.0) for each in workers]
+    driver.run(state, for_s=200)
+    assert slow.isdisjoint(driver.layout.range_of)
+    gone = driver.layout.members[5::9][:6]
+    driver.workers = [each for each in workers if each.name not in gone + tuple(slow)]
+    driver.run(state, for_s=1)
+    driver.workers = [each for each in workers if each.name not in gone]
+    driver.run(state, for_s=30)
+    assert slow & driver.layout.range_of.keys()
+
+
+def test_a_gate_of_a_quarter_of_the_largest_is_not_left_to_a_lone_owner_beside_a_group() -> None:
+    """Its site would have to be gathered first, and be read through that one link afterwards."""
+    state = peak(36, 16384, 8, 0.15)
+    layout = planned(state, [replace(each, threads=8) for each in crew(24, LinkSpeed(1e-3, 2.3e8))]).layout
+    bonds = np.flatnonzero(state.bonds[:-2] * state.bonds[2:] >= 16384 * 8192)
+    assert all(layout.members_of(layout.owner(bond)) for bond in bonds)
+
+
 @pytest.mark.parametrize("reason", ["it may not spread", "only its reading is left"])
 def test_members_go_as_soon_as_they_are_of_no_use(reason: str) -> None:
     driver = planned(SHORT_CHAIN, crew(8))

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from bondchain.protocol.placement.speeds import Speeds, Worker
+from bondchain.protocol.placement.speeds import ClockedSpeeds, Speeds, Worker
 from bondchain.protocol.timings import Stopwatch
 
 Task = tuple[float, float, float, float]  # The arguments of `Stopwatch.add`.
@@ -38,3 +38,10 @@ def test_a_node_that_restarts_counts_from_nothing_again() -> None:
     speeds, task = Speeds(), (0.01, 0.1, 0.1, 0.1)
     speeds_after(speeds, [task, task])
     assert speeds_after(speeds, [task, task], rounds=1) == pytest.approx([1, 1])
+
+
+def test_a_node_that_lagged_and_got_no_more_work_is_taken_for_typical_after_some_minutes() -> None:
+    speeds, workers = ClockedSpeeds(), [Worker(f"n{k}", f"m{k}", 8, 2**35, speed=6.0) for k in range(4)]
+    assert speeds.update([*workers, Worker("slow", "m", 8, 2**35, speed=4.0)], 300.0)["slow"] < 0.7
+    assert speeds.update(workers, 30.0)["slow"] < 0.8
+    assert speeds.update(workers, 600.0)["slow"] == 1

@@ -10,6 +10,7 @@
     options.py     the layouts that it chooses from
     spares.py      the layout for a restart after a loss
     groups.py      cuts and sizes of groups, where a few large gates set the pace
+    group_sizes.py  their sizes, as nodes come and go
     group_options.py  which nodes those groups get
     partition.py   dividing a chain among unequal nodes
     memory.py      what a node has room for

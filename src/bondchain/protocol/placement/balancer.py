@@ -259,7 +259,7 @@ class Balancer:
             move = self._choose(groups, prospect, elapsed_s, by_name, old, forced_by)
             refilled = groups.refilled() if not move and layer_count > STOPGAP_LAYERS else None
             self._unfilled_s = self._unfilled_s + elapsed_s if refilled else 0.0
-            if refilled and self._unfilled_s > max(LAYERS_UNDER_WAY * layer_s, self._commit_s / NOISE):
+            if refilled and self._unfilled_s > max(layer_s, self._commit_s / NOISE):
                 self._unfilled_s = 0.0
                 return Move(refilled, _IDLE_NODES_JOIN)
             return move

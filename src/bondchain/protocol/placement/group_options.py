@@ -17,7 +17,8 @@ from msgspec.structs import replace
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import is_far_worse
-from bondchain.protocol.placement.groups import GroupPlan, GroupPlanner
+from bondchain.protocol.placement.group_sizes import NODES_PER_SPARE, evened, refilled, shrunk
+from bondchain.protocol.placement.groups import GROUP_SIZES, GroupPlan, GroupPlanner
 from bondchain.protocol.placement.options import NOISE, OVERFULL, LayoutOption
 from bondchain.protocol.placement.partition import Partitioner, range_sums
 from bondchain.protocol.placement.speeds import Worker
@@ -74,9 +75,8 @@ class GroupOptions:
 
         fresh = map(self._option, self._dealt(plan.cuts, plan.sizes))
         self._all = [replace(each, pace_s=each.pace_s * (DOUBT if now.members else 1)) for each in fresh]
-        sizes = [len(each.group) for each in now.ranges]
-        if now.members and sum(sizes) <= len(speeds) and not self.present.is_short_of_memory:
-            self._all[:0] = map(self._option, self._dealt(_cuts_of(now), sizes))
+        if now.members and len(now.ranges) <= len(speeds) and not self.present.is_short_of_memory:
+            self._all[:0] = self._with_present_cuts()
         least_s = min(each.pace_s for each in self._all)
         self.best = next(each for each in self._all if each.pace_s <= (1 + NOISE / 2) * least_s)
 
@@ -84,11 +84,17 @@ class GroupOptions:
         return self._all
 
     def refilled(self) -> Layout | None:
-        """The present layout, with idle nodes that do not lag in its slowest groups. Nobody else moves."""
+        """The present layout, with idle nodes in its slowest groups. Nobody else moves.
+
+        Owners deal by speed, so even a node that lags is a help. But the slowest are the spares.
+        """
         now, speeds = self._now, self._speeds
-        least_speed, sizes = LAGGING * median(speeds.values()), [len(each.group) for each in now.ranges]
-        idle = [name for name, speed in speeds.items() if name not in now.range_of and speed >= least_speed]
-        larger = self._planner.with_idle_nodes(_cuts_of(now), sizes, sum(sizes) + len(idle))
+        idle = [name for name in speeds if name not in now.range_of]
+        sizes, times_s = (
+            [len(each.group) for each in now.ranges],
+            self._planner.times_by_size_s(_cuts_of(now)),
+        )
+        larger = refilled(times_s, sizes, len(idle), len(speeds) // NODES_PER_SPARE)
         if larger == sizes:
             return None
         fastest, ranges = iter(sorted(idle, key=lambda name: -speeds[name])), []
@@ -98,6 +104,18 @@ class GroupOptions:
                 own = replace(own, members=own.members + joining, inner_cuts=inner_cuts)
             ranges.append(own)
         return replace(now, ranges=tuple(ranges))
+
+    def _with_present_cuts(self) -> Iterator[LayoutOption]:
+        """With the present sizes, as far as the nodes go. Then with as many nodes, shared out better."""
+        cuts, groups = _cuts_of(self._now), [each.group for each in self._now.ranges]
+        # By range and size: the mean speed, if typical nodes joined the group or left it.
+        excess = np.array([sum(self._speeds.get(name, 1.0) - 1 for name in group) for group in groups])
+        speeds = np.maximum(1 + excess[:, None] / GROUP_SIZES, min(self._speeds.values()))
+        times_s = self._planner.times_by_size_s(cuts, speeds)
+        sizes = shrunk(times_s, list(map(len, groups)), len(self._speeds))
+        yield from map(self._option, self._dealt(cuts, sizes))
+        if (better := evened(times_s, sizes)) != sizes:
+            yield from map(self._option, self._dealt(cuts, better))
 
     def _dealt(self, cuts: list[int], sizes: list[int]) -> Iterator[Layout]:
         """The fastest free node goes to the slowest group with a place for it. Then the same, with swaps."""

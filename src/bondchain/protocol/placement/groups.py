@@ -18,6 +18,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from bondchain.mps.spread_cost import LEAST_GAIN, Load, Nodes, is_too_small, layer_s
 from bondchain.mps.tensor import Array
+from bondchain.protocol.placement.group_sizes import NODES_PER_SPARE, SPARES_WORTH, grown
 from bondchain.schemas.link_speed import LinkSpeed
 
 GROUP_SIZES = np.arange(1, 17)
@@ -27,12 +28,12 @@ SEGMENTS_PER_NODE, MOST_SEGMENTS = (
 )  # Cheap bonds are merged into *segments*. A range has at most so many.
 LEAST_SEGMENT_SHARE = 1 / 16  # Of the largest gate's work.
 TIMES_TRIED = 64
-NEARLY_SLOWEST, LEAST_FURTHER_GAIN = 0.8, 0.02  # Such a group gets a node that is left over, for such a gain.
 # The gates of one group get in each other's way. So it counts as this much slower for each further gate.
 WIDTH_PRICE = 0.08
 NODES_RISK = 0.0025  # The share of a run's time that each node may cost by dying: 100 s in 12 hours.
-# A group that has lost a node holds up all others. So one in so many is kept spare, if that costs no more.
-NODES_PER_SPARE, SPARES_WORTH = 32, 0.04
+# A site that a lone owner shares with a group is gathered before its gate, and then read from that one node.
+# That takes so many times the crossing that mps/spread_cost.py counts, on top of it.
+FURTHER_CROSSINGS = 2
 
 
 class UpcomingGates(NamedTuple):
@@ -97,7 +98,14 @@ class GroupPlanner:
         """By range: the time of a layer. `speeds` are those of the groups' mean nodes."""
         load = self._loads(np.array(cuts), 1)
         load = Load(*(each[:, 0, 0] for each in load))
-        return layer_s(load, self._fill, self._nodes(np.array(sizes), speeds))
+        times_s = layer_s(load, self._fill, self._nodes(np.array(sizes), speeds))
+        return np.asarray(times_s + self._beside_groups_s(load, np.array(sizes)) * (max(sizes) > 1))
+
+    def times_by_size_s(self, cuts: Sequence[int], speeds: Array | float = 1.0) -> Array:
+        """By range and by the count of its members. So are the `speeds`."""
+        load = Load(*(each[:, 0] for each in self._loads(np.array(cuts), 1)))
+        times_s = layer_s(load, self._fill, self._nodes(GROUP_SIZES, speeds))
+        return np.asarray(times_s + self._beside_groups_s(load, GROUP_SIZES))
 
     def gate_times_s(self, plan: GroupPlan) -> Array:
         """By bond: from the time when a gate could begin to its end."""
@@ -130,28 +138,21 @@ class GroupPlanner:
         times_s[range_bytes > room_bytes] = np.inf
         if not np.isfinite(times_s[:, 0, 0]).all():
             return None
-        found = _fastest(np.minimum.accumulate(times_s, axis=-1), edges, node_count)
+        with_groups_s = times_s + self._beside_groups_s(loads, sizes)
+        found = _fastest(np.minimum.accumulate(with_groups_s, axis=-1), edges, node_count)
         if not found:
             return None
-        found = found._replace(sizes=self.with_idle_nodes(found.cuts, found.sizes, node_count))
+        usable_count = node_count - node_count // NODES_PER_SPARE
+        found = found._replace(sizes=grown(self.times_by_size_s(found.cuts), found.sizes, usable_count))
         if has_members:
             return found
         alone = _fastest(times_s[..., :1], edges, max(node_count, lone_count))
         alone_s = self.times_s(alone.cuts, alone.sizes).max() if alone else 0.0
         return found if LEAST_GAIN * found.layer_s <= alone_s and max(found.sizes) > 1 else None
 
-    def with_idle_nodes(self, cuts: list[int], least_sizes: list[int], node_count: int) -> list[int]:
-        """Gates vary, so a group that is nearly the slowest often holds up the others too."""
-        sizes, node_count = np.array(least_sizes), node_count - node_count // NODES_PER_SPARE
-        while sizes.sum() < node_count and sizes.max() > 1:
-            times_s, with_more_s = (self.times_s(cuts, each.tolist()) for each in (sizes, sizes + 1))
-            would_gain = (with_more_s < (1 - LEAST_FURTHER_GAIN) * times_s) & (sizes < GROUP_SIZES[-1])
-            slowest_first = np.argsort(-times_s, kind="stable")
-            takers = slowest_first[(would_gain & (times_s > NEARLY_SLOWEST * times_s.max()))[slowest_first]]
-            if not len(takers):
-                break
-            sizes[takers[: node_count - sizes.sum()]] += 1
-        return list(map(int, sizes))
+    def _beside_groups_s(self, load: Load, sizes: Array) -> Array:
+        """What a layer costs a lone owner more, if its neighbours are groups."""
+        return np.asarray((sizes == 1) * FURTHER_CROSSINGS * load.entering_bytes / self._link.bytes_per_s)
 
     def _nodes(self, counts: Array, speeds: Array | float) -> Nodes:
         return Nodes(counts, speeds, self._threads, self._link.bytes_per_s, self._link.delay_s)

@@ -30,6 +30,7 @@ IDLE_FADING = 30
 PRIOR_S, PRIOR_GATES = 0.03, 2
 WARM_UP_S = 0.6  # First gates are erratic, so the credit is larger until each core has been timed this long.
 CLOCKED_MEMORY_S, CLOCKED_NOISE = 30.0, 1.1  # Of speeds by the clock. Equal nodes differ by this factor.
+CLOCKED_IDLE_MEMORY_S = 240.0  # Hosts rob a machine for some minutes at a time.
 
 
 class Worker(Struct, frozen=True):
@@ -105,7 +106,7 @@ class Speeds:
 class ClockedSpeeds:
     """How fast nodes get through long gates. Unlike CPU time, that shows what a machine's host withholds.
 
-    A node that has been given no more work is remembered as it last was.
+    A node that has been given no more work cannot show that it is well again, so its past fades.
     """
 
     def __init__(self) -> None:
@@ -119,6 +120,8 @@ class ClockedSpeeds:
             if each.speed and each.speed > 0
         }
         typical, weight = median(logs.values() or [0.0]), 1 - math.exp(-elapsed_s / CLOCKED_MEMORY_S)
+        for name in self._logs.keys() - logs.keys():
+            self._logs[name] *= math.exp(-elapsed_s / CLOCKED_IDLE_MEMORY_S)
         for name, log in logs.items():
             self._logs[name] = weight * (log - typical) + (1 - weight) * self._logs.get(name, 0.0)
         noise = math.log(CLOCKED_NOISE)
