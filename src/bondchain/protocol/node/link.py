@@ -29,7 +29,7 @@ from bondchain.protocol.effects import DropPackets, Send
 from bondchain.protocol.groups import Carrier, Lane
 from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage, sites_in
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S
+from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S, LinkSpeed
 
 ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small packet.
 # A link that is known to be slow gets more time before it is called silent: it may be shared three ways, by
@@ -293,9 +293,7 @@ class Links:
     def tick(self) -> None:
         if self._clock.now_s >= self._drop_at_s:
             self._drop_what_is_on_its_way()
-        measured, slowest = self._attempt.node.link, SLOWEST_BYTES_PER_S
-        if measured and measured.bytes_per_s < slowest:
-            slowest = max(LEAST_BYTES_PER_S, measured.bytes_per_s / SHARERS)
+        slowest = slowest_bytes_per_s(self._attempt.node.link)
         for peer, link in self.by_peer.items():
             link.slowest_bytes_per_s = slowest
             if packet := link.tick(self._clock.now_s):
@@ -323,6 +321,13 @@ class Links:
             run, plan.attempt, plan.version, *self._own_end, name, joined, packet, plan.tag, self._lane
         )
         self._attempt.node.effects.append(Send(plan.participants[name].address, envelope))
+
+
+def slowest_bytes_per_s(measured: LinkSpeed | None) -> float:
+    """At this speed, a node's link is never called silent."""
+    if measured and measured.bytes_per_s < SLOWEST_BYTES_PER_S:
+        return max(LEAST_BYTES_PER_S, measured.bytes_per_s / SHARERS)
+    return SLOWEST_BYTES_PER_S
 
 
 def in_batches(items: Iterable[T], size_of: Callable[[T], int], batch_bytes: int) -> Iterator[list[T]]:
