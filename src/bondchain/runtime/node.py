@@ -307,6 +307,7 @@ class NodeProcess:
     def _find_moving_backlogs(self) -> tuple[str, ...]:
         pretended = self._slow_link.moving_backlogs() if self._slow_link else set()
         with self._lock:
+            self._link_meter.see_packets(self._peers.traffic(), link_meter.ARRIVALS.traffic())
             return tuple(self._peers.moving_backlogs() | pretended)
 
     def _feed(self, event: Message | TaskDone | Tick, as_worker: bool = False) -> ComputeTask | None:

@@ -34,6 +34,7 @@ from bondchain.protocol.groups import CARGO_LANES, Carrier
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter, ReceiveArray, portions_of
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
+from bondchain.runtime.net.link_meter import ARRIVALS, Traffic
 from bondchain.runtime.net.precedence import OUTWARD, Precedence
 from bondchain.runtime.net.slow_link import AHEAD_S, Booking, Wire
 from bondchain.runtime.net.stream import (
@@ -106,8 +107,9 @@ def receive_messages(
     """For a node, which has few peers and large messages: each stream has a thread that waits on it."""
     if stream.peer.role != "guest":
         reader = FrameReader(stream, most_bytes, receive_array=receive_array)
-        while True:
-            deliver(_next_message(reader))
+        with ARRIVALS.counting(stream):
+            while True:
+                deliver(_next_message(reader))
     guests = guests or GuestIntake(NoRuns())
     reader = FrameReader(stream, most_bytes, partial(guests.charge, stream))
     while True:
@@ -278,7 +280,7 @@ class Peer:
         self._booking: Booking | None = None  # Of that message on a pretended link, if it is large.
         self._has_warned = False
         self.receiver = ""  # Of the last packet.
-        self._delivered_bytes = 0  # When we last looked.
+        self._delivered_bytes = self._counted_bytes = 0  # When each of the two questions was last asked.
         self.connected_s = deque([-math.inf] * TURNED_AWAY_CALLS, TURNED_AWAY_CALLS)  # The last few times.
         start_thread("stream", self._run)
 
@@ -305,6 +307,15 @@ class Peer:
                 self._delivered_bytes, held_bytes = delivery(stream.socket)
                 return held_bytes > BACKLOG_BYTES and self._delivered_bytes > before
         return False
+
+    def traffic(self) -> Traffic:
+        before = self._counted_bytes
+        with suppress(OSError, ValueError):
+            if stream := self._stream:
+                self._counted_bytes, held_bytes = delivery(stream.socket)
+                is_same_stream = self._counted_bytes >= before
+                return Traffic(self._counted_bytes - before * is_same_stream, held_bytes > BACKLOG_BYTES)
+        return Traffic(0, False)
 
     def close(self) -> None:
         self._is_closed = True
@@ -497,6 +508,10 @@ class Peers:
     def moving_backlogs(self) -> set[str]:
         """The nodes to which packets are crawling: protocol/run/slow_links.py says who wants to know."""
         return {peer.receiver for peer in self._peers.values() if peer.receiver and peer.has_backlog_moved()}
+
+    def traffic(self) -> Traffic:
+        counts = [peer.traffic() for peer in self._peers.values() if peer.receiver]
+        return Traffic(sum(each.size_bytes for each in counts), any(each.is_waiting for each in counts))
 
     def are_reports_turned_away(self) -> bool:
         """As a revoked machine's are. A coordinator that is paused, dead or cut off takes no calls."""

@@ -76,6 +76,11 @@ class RightOfWay:
                 self._next_chunk_s = max(now_s, self._next_chunk_s) + takes_s
                 self._has_ended.wait_for(self._is_free, min(self._next_chunk_s - now_s, LONGEST_WAIT_S))
 
+    @property
+    def is_in_use(self) -> bool:
+        with self._has_ended:
+            return not self._is_free()
+
     def _is_free(self) -> bool:
         return not any(is_moving() for is_moving in self._crossings)
 
