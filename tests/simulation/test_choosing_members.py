@@ -220,7 +220,6 @@ def test_a_link_between_members_that_carries_no_cargo_is_named_and_left(monkeypa
         cluster.until(lambda: cluster.run.phase == "done", within_s=600)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waits for cargoes that do arrive are not told")
 def test_a_member_whose_cargoes_crawl_is_named_or_left(monkeypatch):
     def send(network, source, address, message):
         is_slow = isinstance(message, Envelope) and message.lane in CARGO_LANES and message.sender in slow
@@ -232,3 +231,36 @@ def test_a_member_whose_cargoes_crawl_is_named_or_left(monkeypatch):
         monkeypatch.setattr(Network, "send", send)
         cluster.world.run_for(40)
         assert cluster.status().warnings or slow.isdisjoint(cluster.run.plan.layout.range_of)
+
+
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_a_node_of_a_group_whose_link_is_found_slow_is_named_left_and_later_taken_back(is_owner):
+    with narrow_run(depth=150) as cluster:
+        member = member_at_work(cluster)
+        slow = cluster.processes[cluster.run.plan.layout.range_of[member.name].node] if is_owner else member
+        sound, slow._link = slow._link, LinkSpeed(1e-3, 1.25e6)
+        cluster.until(lambda: slow.name not in cluster.run.plan.layout.range_of, within_s=10)
+        assert f"left out for a slow link: {slow.name}" in cluster.status().nodes_reason
+        cluster.until(lambda: slow.name not in cluster.run.plan.participants, within_s=20)
+        slow._link = sound
+        cluster.until(lambda: slow.name in cluster.run.plan.layout.range_of, within_s=60)
+        finish_undisturbed(cluster)
+
+
+def test_a_run_restarts_without_a_member_whose_blocks_would_take_too_long_to_leave(monkeypatch):
+    def send(network, source, address, message):
+        is_slow = isinstance(message, Envelope) and message.lane in CARGO_LANES and message.sender in slow
+        cluster.world.after(30.0 * is_slow, real_send, network, source, address, message)
+
+    real_send, slow, warnings = Network.send, set(), set()
+    with narrow_run(grace_s=3.0) as cluster:
+        cluster.until(lambda: cluster.saved.manifests)
+        slow.add((member := member_at_work(cluster)).name)
+        member._link = LinkSpeed(1e-3, 1.0)
+        monkeypatch.setattr(Network, "send", send)
+        cluster.until(
+            lambda: warnings.update(cluster.status().warnings) or cluster.run.attempt > 1, within_s=8
+        )
+        assert any(f"the link of {member.name}, which is slow" in each for each in warnings)
+        assert member.name not in cluster.until(lambda: cluster.run.plan).participants
+        cluster.finish()

@@ -252,6 +252,7 @@ class Balancer:
         dimensions = self._fronts.expected_dimensions(self._last_plan_s, chain)
         by_name |= self._clocked_speeds.update(workers, elapsed_s) if old and old.members else {}
         if groups := self._group_options(chain, workers, by_name, old):
+            forced_by = forced_by or self._leave_slow_links(chain, workers, old)
             # A move gains nothing in the layers that are under way.
             layer_s, layer_count = groups.best.pace_s, self._depth - int(chain.layers.min())
             left_s = layer_s * max(0, layer_count - LAYERS_UNDER_WAY)
@@ -274,12 +275,12 @@ class Balancer:
         if old and not forced_by and (to_empty := sorted(old.by_node.keys() & left_out)):
             if not self._can_bear_vain_move():
                 return None
-            forced_by = f"moving off {', '.join(to_empty)}, for a slow link"
+            forced_by = _moving_off(to_empty)
         workers, speeds = list(compress(workers, is_chosen)), speeds[is_chosen]
         options = LayoutOptions(chain, forecast, workers, speeds * threads[is_chosen], old)
         self.nodes_reason = _why_so_many(options, forecast, workers)
         if left_out:
-            self.nodes_reason += f"; left out for a slow link: {', '.join(left_out)}"
+            self.nodes_reason += _left_out(left_out)
 
         if options.would_hold_up_reading:
             if old and options.present.is_short_of_memory:
@@ -288,6 +289,16 @@ class Balancer:
         least_left_s = forecast.work_left_s.sum() / total_threads(workers)
         prospect = _Prospect(forecast.layers, forecast.left_s, least_left_s, min(STOPGAP_S, forecast.left_s))
         return self._choose(options, prospect, elapsed_s, by_name, old, forced_by)
+
+    def _leave_slow_links(self, chain: ChainState, workers: list[Worker], old: Layout | None) -> str:
+        """No group is given a node with a slow link. Returns the reason for a move, if one has any."""
+        left_out = [each.name for each in workers if is_far_worse(each.link or self._link, self._link)]
+        if left_out:
+            self.nodes_reason += _left_out(left_out)
+        others = (each for each in workers if each.name not in left_out)
+        can_spare_them = chain.sizes_bytes.sum() <= room_for_state_bytes(others)
+        to_empty = sorted(old.range_of.keys() & left_out) if old and can_spare_them else []
+        return _moving_off(to_empty) if to_empty and self._can_bear_vain_move() else ""
 
     def _choose(
         self,
@@ -473,6 +484,14 @@ class Balancer:
 def _gain(options: LayoutOptions | GroupOptions) -> float:
     """The share of the time that the best layout would save, beyond the noise."""
     return 1 - 1 / (options.present.pace_s / options.best.pace_s) - NOISE
+
+
+def _left_out(names: Sequence[str]) -> str:
+    return f"; left out for a slow link: {', '.join(names)}"
+
+
+def _moving_off(names: Sequence[str]) -> str:
+    return f"moving off {', '.join(names)}, for a slow link"
 
 
 def _why_so_many(options: LayoutOptions, forecast: Forecast, workers: Sequence[Worker]) -> str:

@@ -424,6 +424,11 @@ class RunController(Controller):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         if not (stall and stall.give_up):
             stall = self.health.check_loading(plan, reports, progress, workers) or stall
+        if self.state is RunState.RUNNING and not (self._checkpoints.is_awaited or (stall and stall.give_up)):
+            stall = (
+                self.health.check_slow_leavers(plan, progress, self.unsaved_s(draft.run, draft.saved))
+                or stall
+            )
         if stall and stall.give_up:
             if (loss := stall.loss) and loss.is_for_memory:
                 stall = replace(stall, loss=self._see_shortage(loss, plan.layout, workers))

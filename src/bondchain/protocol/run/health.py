@@ -14,6 +14,7 @@ that outlasts the longest patience is held against its run, as no attempt would 
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Container
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -98,7 +99,7 @@ class HealthCheck:
         if plan.attempt != self._attempt:
             self._attempt, self._began_apart = plan.attempt, self._roster.links.are_workers_apart
             self._began_aside = self._roster.outages.aside()
-        self.link_waits.observe(plan.attempt, reports)
+        self.link_waits.observe(plan, reports)
         unanswered = _unanswered_links(reports)
         just_loaded = self._just_loaded(plan, reports)
         overdue = [link for link in unanswered if link.receiver not in just_loaded]
@@ -138,6 +139,15 @@ class HealthCheck:
                     if roster.backoff.holds(machine, why) and (is_small or why is not Why.SLOW_DISK):
                         return Stall(f"the disk of {machine} is {ailment}", give_up=True)
         return None
+
+    def check_slow_leavers(self, plan: AttemptPlan, progress: Progress, unsaved_s: float) -> Stall | None:
+        """Checkpoints have all that such a node holds, on other machines too."""
+        restart_s = unsaved_s + GRACE_PERIODS_TO_LEAVE * self._roster.grace_s
+        slow = self.link_waits.too_slow_to_leave(progress.held_bytes / len(plan.participants), restart_s)
+        if not slow:
+            return None
+        self._roster.outages.charge(slow, min(slow.values()))  # So that the restart does without them.
+        return Stall(f"the link of {name_some(sorted(slow))} is very slow", tuple(slow), give_up=True)
 
     def check_silence(self, plan: AttemptPlan) -> Stall | None:
         """Changes nothing, so a status can ask while the leader waits for a slow store."""
@@ -263,7 +273,7 @@ class HealthCheck:
         if new := [link for link in cut if link not in were_cut]:
             self._tell_the_roster(new)
 
-        suspect, others = _commonest_end(cut, reports)
+        suspect, others = _commonest_end(cut, reports, self.link_waits.slow)
         reason = f"{suspect} is cut off from {name_some(others)}"
         # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
         broken_s = max(roster.clock.waited_s(since_s[link]) - roster.silence_s(link.sender) for link in cut)
@@ -346,7 +356,7 @@ class HealthCheck:
             idle_s -= self._await("anything else", step_s)
             reason, extra_s = _why_all_wait(plan, reports), moving_s
             if slow := list(self._unanswered_since_s) or self._crawling_links(reports):
-                suspect, others = _commonest_end(slow, reports)
+                suspect, others = _commonest_end(slow, reports, self.link_waits.slow)
                 reason = f"the link between {suspect} and {name_some(others)} is very slow"
                 suspects = self._whom_to_blame(suspect, others)
             else:  # A sender excuses the silence of large sites for longer than we wait here.
@@ -398,17 +408,19 @@ def _unanswered_links(reports: Reports) -> list[_Unanswered]:
     ]
 
 
-def _commonest_end(links: list[_Unanswered], reports: Reports) -> tuple[str, list[str]]:
+def _commonest_end(links: list[_Unanswered], reports: Reports, slow: Container[str]) -> tuple[str, list[str]]:
     """The node that most of these links have in common, and those at their other ends.
 
-    Of two that tie, one that has no working link either is the likelier to be cut off.
+    Of two that tie, the likelier is one whose link is known to be `slow`, or that has no working link either.
     """
     ends = Counter([link.receiver for link in links] + [link.sender for link in links])
 
     def other_ends(node: str) -> set[str]:
         return {name for link in links if node in link for name in link} - {node}
 
-    suspect = max(ends, key=lambda node: (ends[node], reports[node].traffic.keys() <= other_ends(node)))
+    suspect = max(
+        ends, key=lambda node: (ends[node], node in slow, reports[node].traffic.keys() <= other_ends(node))
+    )
     return suspect, sorted(other_ends(suspect))
 
 

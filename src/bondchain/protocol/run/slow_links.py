@@ -1,6 +1,7 @@
 """Noticing that a run crawls because of its links, and telling a slow link from one that is cut.
 
-While the run gets on it is not paused, but status warns.
+While the run gets on it is not paused, but status warns. The balancer moves off a node whose link has been
+measured to be far worse than the others'. If that takes much longer than a restart would, the run restarts.
 
 A sender cannot tell by itself why it has no answer. Its payload may take long to cross, and so may the
 acknowledgement, or that may wait behind a large payload that goes the other way. The leader hears from both
@@ -8,13 +9,18 @@ ends, and so knows whether anything still crosses: a payload has arrived, or a b
 """
 
 import math
+from collections import Counter
 
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.placement.crossing import is_far_worse, typical_link
 from bondchain.protocol.run.participants import Reports
-from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S
+from bondchain.protocol.run.stalls import name_some
+from bondchain.schemas.link_speed import SLOWEST_BYTES_PER_S, LinkSpeed
 
 LATELY_S = 10.0
 HEARD_WITHIN_S = 1.0  # What has crossed just before a cut may be reported so much later.
+LEAVING_CROSSINGS = 3  # Of a node's share of the state: it finishes its gates, and then hands on their sites.
 
 
 class LinkWaits:
@@ -24,13 +30,19 @@ class LinkWaits:
         self._share = 0.0  # Of the recent past, that went on waiting for links.
         self._last_reports: Reports = {}
         self._crossed_s: dict[frozenset[str], float] = {}  # When anything last did, between two nodes.
+        self._links: dict[str, LinkSpeed] = {}  # By participant, as they were last measured,
+        self.slow: dict[str, LinkSpeed] = {}  # and those that are far worse than most.
+        self._leaving_since_s: dict[str, float] = {}  # Of those of them that the layout no longer names.
+        self._unanswered = Counter[str]()  # By node: how many links with it were overdue, when any last was.
 
-    def observe(self, attempt: int, reports: Reports) -> None:
-        now_s = self._roster.clock.now_s
+    def observe(self, plan: AttemptPlan, reports: Reports) -> None:
+        now_s, attempt = self._roster.clock.now_s, plan.attempt
         if attempt != self._attempt:
             self._attempt, self._seen_s, self._share = attempt, now_s, 0.0
             self._last_reports, self._crossed_s = {}, {}
+            self._leaving_since_s, self._unanswered = {}, Counter()
         self._note_crossings(reports)
+        self._note_slow_links(plan, reports)
         keep, self._seen_s = math.exp(-min(1.0, now_s - self._seen_s) / LATELY_S), now_s
         self._share = keep * self._share + (1 - keep) * self._waits_now(reports)
 
@@ -43,13 +55,41 @@ class LinkWaits:
         """For how long nothing has been seen to cross between these nodes."""
         return self._roster.clock.now_s - self._crossed_s.get(frozenset((one, other)), -math.inf)
 
+    def too_slow_to_leave(self, share_bytes: float, restart_s: float) -> dict[str, float]:
+        """The leavers that would hold the run up for longer than a restart, each with when it began to."""
+        return {
+            name: since_s
+            for name, since_s in self._leaving_since_s.items()
+            if self._roster.clock.waited_s(since_s) > self._roster.grace_s
+            and LEAVING_CROSSINGS * share_bytes / self.slow[name].bytes_per_s > restart_s
+        }
+
     def warning(self, attempt: int) -> str:
-        if attempt != self._attempt or self._share <= 0.5:
+        if attempt != self._attempt:
             return ""
+        if names := sorted(self.slow if self._share > 0.5 else self._leaving_since_s):
+            return f"the run waits for the link of {name_some(names)}, which is slow: {self.slow[names[0]]}"
+        if self._share <= 0.5:
+            return ""
+        ends = [name for name, count in self._unanswered.items() if count == max(self._unanswered.values())]
+        where = f", above all with {name_some(sorted(ends))}" if 0 < len(ends) <= 2 else ""
         return (
-            "the run mostly waits for the links between its nodes, which are slow or lose packets. "
+            f"the run mostly waits for the links between its nodes, which are slow or lose packets{where}. "
             "`bondchain machine list --json` shows their speeds"
         )
+
+    def _note_slow_links(self, plan: AttemptPlan, reports: Reports) -> None:
+        if ends := [
+            end for name, each in reports.items() for peer in each.unanswered_s for end in (name, peer)
+        ]:
+            self._unanswered = Counter(ends)
+        links = {name: link for name in reports if (link := self._roster.nodes[name].report.link)}
+        if links != self._links:
+            self._links, typical = links, typical_link(links.values())
+            self.slow = {name: link for name, link in links.items() if is_far_worse(link, typical)}
+        leaving = (name for name in self.slow if plan.participants[name].left is not None)
+        now_s = self._roster.clock.now_s
+        self._leaving_since_s = {name: self._leaving_since_s.get(name, now_s) for name in leaving}
 
     def _note_crossings(self, reports: Reports) -> None:
         roster = self._roster
