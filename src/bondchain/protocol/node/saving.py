@@ -229,13 +229,19 @@ def writers_of(index: int, spread: Spread, plan: AttemptPlan) -> tuple[str, ...]
     held_bytes, named = Counter[str](), plan.layout.range_of
     for bundle in (each for each in spread.bundles if each.holder in named):
         held_bytes[bundle.holder] += bundle.size_bytes
-    holders = sorted(name for name, own in held_bytes.items() if 2 * own >= max(held_bytes.values()))
-    turn = index * (len(holders) // 2) % max(1, len(holders))  # A gate's two sites go to different holders.
-    holders = holders[turn:] + holders[:turn]
+    if not held_bytes:
+        return ()
+    group = named[max(sorted(held_bytes), key=held_bytes.__getitem__)].group
+    if len(group) >= 4:  # A gate's two sites are gathered at once, so each has half of the group's links.
+        holders = sorted(group[index % 2 :: 2], key=lambda name: -held_bytes[name])
+    else:
+        holders = sorted(name for name, own in held_bytes.items() if 2 * own >= max(held_bytes.values()))
+        turn = index * (len(holders) // 2) % len(holders)  # They go to different holders, at least.
+        holders = holders[turn:] + holders[:turn]
     partners = {name: plan.participants[name].partners for name in holders}
     within = (pair for pair in combinations(holders, 2) if pair[1] in partners[pair[0]])
     without = ((name, *partners[name][-1:]) for name in holders)
-    return next(chain(within, without), ())
+    return next(chain(within, without))
 
 
 def _replaced_bytes(writes: Iterable[WriteShard], present: Collection[int]) -> int:

@@ -366,6 +366,8 @@ class RunController(Controller):
         if attempt > 1:
             draft.record("restart", attempt=attempt, gate_index=start.gate_index, reason=self._restart_reason)
         _record_layout(draft, move)
+        if not run.failure_history.has_run_out_of_memory:
+            self._checkpoints.name_first(draft)
         self._supply_files(draft, plan, {})
 
     def _track(

@@ -69,6 +69,7 @@ from bondchain.schemas.shards import Shard
 COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the slowest write of a shard.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
+NODES_PER_LAST_SENDER = 6  # Once no more than one in so many has a copy to send, copies give way to nothing.
 MOST_TIMEOUTS = 8  # That double the time allowed.
 LONGEST_COPY_S = 600.0  # Of one shard that is seen to get on.
 TELL_OF_WAIT_S = 10.0  # A run that only waits for a checkpoint is paused once that stands still for so long.
@@ -100,6 +101,7 @@ class _Headway(Struct):
     passed_computed_s: float = 0.0  # and how long the run had computed by then.
     layout: Layout | None = None  # The attempt's at that time.
     below_computed_s: float = math.inf  # How long the run had computed when that site was last seen below it.
+    has_few_copies_left: bool = False  # All shards are written, and few machines have any to send.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
     second_copies: SecondCopies = field(default_factory=SecondCopies)
@@ -159,6 +161,20 @@ class Checkpoints:
             if layer > above_layer and (layer > 0 or at_once):  # On request, even the start is saved.
                 self._name(draft, retained_layer or layer, from_retained=bool(retained_layer))
 
+    def name_first(self, draft: Draft) -> None:
+        """For an attempt that is about to begin. If one layer is worth saving, it can only be named now.
+
+        Any later, some site that is too large to be retained would have passed it.
+        """
+        manifests, tuning, layer = draft.saved.manifests, draft.run.spec.tuning, draft.plan.start_layer + 1
+        if len(manifests) < 2 or not self._run_ahead.has_large_sites or layer >= self._program.depth:
+            return
+        newest, before = manifests[:2]
+        layer_s = (newest.computed_s - before.computed_s) / max(1, newest.layer - before.layer)
+        every_s = tuning.checkpoint_every_s or self.interval.seconds(tuning.max_unsaved_s)
+        if 2 * layer_s >= every_s and not self._is_barred(draft):
+            self._name(draft, layer, from_retained=False)
+
     def commit_if_safe(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
         """Commit a pending checkpoint that is whole and safe, and say so. Drop any that never will be."""
         plan, count_before = draft.plan, draft.run.checkpoint_count
@@ -189,6 +205,9 @@ class Checkpoints:
         copies = self._copy_shards(savings, headway, turn=draft.run.checkpoint_count + waiting_count)
         is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
         if not (is_whole and copies):
+            lacking = {file for _, file in self._replicator.transfers} if is_whole else None
+            senders = [each for each in savings.values() if lacking and not lacking.isdisjoint(each.files)]
+            headway.has_few_copies_left = is_whole and NODES_PER_LAST_SENDER * len(senders) <= len(reports)
             if waiting_count or self.reserved_links(savings):  # Other files may have the links and disks.
                 headway.step_count, headway.last_step_s = 0, now_s
             bytes_per_node = progress.state_bytes / len(plan.participants)
@@ -277,11 +296,15 @@ class Checkpoints:
             roster.backoff.add(machine, Why.WRITE_WAITS, DISK_TROUBLE_S)
 
     def is_late(self, run: Run) -> bool:
-        """Have the copies of large sites given way for a whole interval? On busy links they would starve."""
-        passed_s = self._next_headway(run.plan).passed_s if run.plan else None
-        if passed_s is None or not self._run_ahead.has_large_sites:
+        """Have the copies of large sites given way for a whole interval? On busy links they would starve.
+
+        Nor should the last few. They would hold up few gates, but keep all the other shards from counting.
+        """
+        headway = self._next_headway(run.plan) if run.plan else _Headway()
+        if headway.passed_s is None or not self._run_ahead.has_large_sites:
             return False
-        return self._roster.clock.now_s - passed_s > self.interval.seconds(run.spec.tuning.max_unsaved_s)
+        waited_s = self._roster.clock.now_s - headway.passed_s
+        return headway.has_few_copies_left or waited_s > self.interval.seconds(run.spec.tuning.max_unsaved_s)
 
     def is_being_saved(self, plan: AttemptPlan) -> bool:
         """Has every site given its value, and do the writing and copying get on, with no failure so far?"""
@@ -325,11 +348,14 @@ class Checkpoints:
             return f"the run asks for a checkpoint only every {every_s:g} s"
         return "no site has got beyond the last checkpoint"
 
+    def _is_barred(self, draft: Draft) -> bool:
+        """Behind a write that hangs, a checkpoint's values would only pile up in memory."""
+        has_just_failed = self._roster.backoff.holds(draft.run.id, Why.CHECKPOINT_FAILED)
+        return has_just_failed or bool(self._hung_machines(draft.plan))
+
     def _is_due(self, draft: Draft, progress: Progress, at_once: bool) -> bool:
-        if self._roster.backoff.holds(draft.run.id, Why.CHECKPOINT_FAILED):
+        if self._is_barred(draft):
             return False
-        if self._hung_machines(draft.plan):
-            return False  # Its values would only pile up in memory, behind the write that hangs.
         is_first = not draft.plan.pending_checkpoints
         if is_first and (at_once or self.is_urgent):
             return True
