@@ -1,7 +1,7 @@
 """What lost machines cost a job whose layers take 30 s, and whose machines each hold 4 GiB of its state.
 
     python -m tests.simulation.large_losses [--gbit 10] [--machines 24] [--losses-per-hour 8] [--seeds 4]
-                                            [--groups]
+                                            [--groups [--group-size 5 --gate-s 80]]
 
 It runs the job undisturbed, and then with losses for each seed, side by side. All times are simulated: see
 harness/large_bonds.py and harness/hardware.py. A machine has 8 cores. A lost one falls silent and never
@@ -9,7 +9,7 @@ returns, and an empty one joins in its place. Gates in the outer thirds of the c
 unless `--outer-speedup` says otherwise.
 
 With `--groups`, half as many sites have the same machines, in groups of two, as in the target's job with two
-charges. Gates have U(1) sectors, and are really spread.
+charges. Gates have U(1) sectors, and are really spread. Groups of five are as in the job with one charge.
 """
 
 import argparse
@@ -57,9 +57,9 @@ class UnevenNode(NodeOnHardware):
 
 
 class PairingBalancer(Balancer):
-    """Each two sites have a group of two. A restart is laid out as ever."""
+    """Each two sites have a group of `size`. A restart is laid out as ever."""
 
-    pairs_far_names = True
+    pairs_far_names, size = True, 2
 
     def propose(self, now_s, chain, workers, current, checkpoint=None):
         names = [worker.name for worker in workers]
@@ -69,10 +69,12 @@ class PairingBalancer(Balancer):
             return Move(
                 with_spares(checkpoint or Whereabouts(old, lambda _: {}), workers, chain, True), "a loss"
             )
-        names = sorted(names[: len(chain.layers)])
-        if self.pairs_far_names:
-            names = [name for at in range(len(names) // 2) for name in names[at :: len(names) // 2]]
-        ranges = (Range(names[at], at, at + 2, (names[at + 1],)) for at in range(0, len(chain.layers), 2))
+        size, count = self.size, len(chain.layers) // 2
+        names = sorted(names[: size * count])
+        groups = (
+            names[at::count] if self.pairs_far_names else names[at * size :][:size] for at in range(count)
+        )
+        ranges = (Range(node, 2 * at, 2 * at + 2, tuple(rest)) for at, (node, *rest) in enumerate(groups))
         return Move(Layout(tuple(ranges)), "first layout")
 
 
@@ -107,7 +109,9 @@ def _in_groups(workload):
 def large_job(
     machine_count, layer_count, tuning, gbit_per_s=10.0, disk_mb_per_s=400.0, groups=False, **shape
 ):
-    site_count = UnevenNode.site_count = machine_count * (1 if groups else 2)
+    site_count = UnevenNode.site_count = 2 * (
+        machine_count // PairingBalancer.size if groups else machine_count
+    )
     places = brickwork(site_count, layer_count)
     if groups:
         workload = Workload(
@@ -149,12 +153,16 @@ def lose_a_machine(cluster, random, signal=None):
 def time_gates(options, losses_per_hour, seed):
     """Returns the seconds of gates, and the number of losses. The observer checks each checkpoint's bits."""
     UnevenNode.outer_speedup, PairingBalancer.pairs_far_names = options.outer_speedup, not options.neighbours
+    PairingBalancer.size = options.group_size
     tuning = Tuning(
         balance=False, run_ahead_layers=options.run_ahead, checkpoint_every_s=options.checkpoint_every
     )
     random, saved_layers, unsaved_layers, loss_count = Random(seed), {0: None}, [], 0
     hardware = options.gbit, options.disk_mb, options.groups
-    with large_job(options.machines, options.layers, tuning, *hardware) as cluster:
+    with (
+        patch(f"{__name__}.GATE_S", options.gate_s),
+        large_job(options.machines, options.layers, tuning, *hardware) as cluster,
+    ):
         began_s, next_loss = cluster.world.now_s, random.random()
         while cluster.run.gates_done_at is None:
             cluster.world.run_for(1.0)
@@ -180,9 +188,10 @@ def time_gates(options, losses_per_hour, seed):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     counts = {"machines": 24, "layers": 60, "losses-per-hour": 8, "outer-speedup": 4, "seed": 0, "seeds": 1}
-    for name, default in counts.items():
+    for name, default in (counts | {"group-size": 2}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--gbit", type=float, default=10.0, help="of each machine's link, in a second")
+    parser.add_argument("--gate-s", type=float, default=GATE_S, help="of a whole gate, on one machine")
     parser.add_argument("--disk-mb", type=float, default=400.0, help="of each machine's disk, in a second")
     parser.add_argument("--run-ahead", type=int, help="layers, in place of the leader's choice")
     parser.add_argument("--checkpoint-every", type=float, help="seconds, in place of the leader's choice")

@@ -12,6 +12,7 @@ import pytest
 
 from bondchain.protocol.files import CheckpointName, folder_of
 from bondchain.protocol.leader.commands import Retune
+from bondchain.protocol.run.participants import reports_on
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.sick_disks import SICK_DISKS
 from tests.simulation.harness import simulation
@@ -161,3 +162,32 @@ def test_copies_give_way_to_sites_only_until_somebody_waits_for_their_checkpoint
         assert node.gives_way(file) and not node.gives_way(cluster.saved.manifests[0].shards[0].file)
         cluster.world.spawn(insist(cluster, Retune(cluster.run.id, held=True)))
         cluster.until(lambda: not node.gives_way(file), within_s=3)
+
+
+def test_the_first_layer_after_a_restart_is_saved():
+    with job() as cluster:
+        wait_for(cluster, lambda: len(cluster.saved.manifests) == 2)
+        lose_a_machine(cluster, Random(0))
+        plan = cluster.until(lambda: cluster.run.attempt == 2 and cluster.run.plan)
+        assert [each.layer for each in plan.pending_checkpoints] == [plan.start_layer + 1]
+        wait_for(cluster, lambda: cluster.saved.newest_layer > plan.start_layer)
+        assert cluster.saved.newest_layer == plan.start_layer + 1
+
+
+def test_the_last_few_copies_of_a_checkpoint_give_way_to_nothing():
+    def lacking_counts():
+        """Of the shards that have one copy, while copies give way or do not. The next checkpoint is whole."""
+        pending, roster = cluster.run.plan.pending_checkpoint, cluster.leader().core.roster
+        savings = (
+            pending and each.about(pending.serial) for each in reports_on(cluster.run, roster).values()
+        )
+        shards = [shard for saving in savings if saving for shard in saving.shards]
+        if sum(len(shard.sites) for shard in shards) == cluster.run.spec.site_count:
+            lacking = [each.file for each in shards if len(roster.machines.places(each.file)) < 2]
+            counts[all(map(cluster.processes["n2"].core.gives_way, lacking))].append(len(lacking))
+        return cluster.saved.newest_layer >= 6
+
+    counts = {False: [], True: []}
+    with large_job(12, 12, Tuning(balance=False, checkpoint_every_s=60.0), gbit_per_s=3.0) as cluster:
+        wait_for(cluster, lacking_counts)
+    assert counts[False] and max(counts[False]) < max(counts[True])
