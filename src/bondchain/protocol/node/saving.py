@@ -6,7 +6,7 @@ are immutable, so the site goes on at once while its old value is written. A nod
 past the layer has *missed* the checkpoint, and says so. run/checkpoints.py has the leader's side, and says
 why a checkpoint cannot be torn.
 
-Several checkpoints may be pending. One with a higher serial has a higher layer, so a site comes to them
+Two checkpoints may be pending. The one with the higher serial has the higher layer, so a site comes to them
 in the order of their serials, and one mark is enough.
 
 A spread site (group.py) is gathered by two nodes side by side, which hold much of it already. Each writes

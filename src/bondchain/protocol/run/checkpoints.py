@@ -19,7 +19,6 @@ A crash at any step therefore leaves the last manifest as it was, and some files
 
 Large sites need some layers' time from the naming of a checkpoint to its commit. So a second may be named at
 a higher layer meanwhile. Each takes the four steps by itself. If the second is safe first, it replaces both.
-The sites of groups run a layer further ahead, and so may have a third.
 """
 
 import math
@@ -57,7 +56,7 @@ from bondchain.protocol.ledger import (
 )
 from bondchain.protocol.messages import CheckpointReport
 from bondchain.protocol.placement.spares import Whereabouts
-from bondchain.protocol.run.disk_room import has_room_for
+from bondchain.protocol.run.disk_room import has_room_for_both
 from bondchain.protocol.run.interval import LONGEST_INTERVAL_SHARE, Interval
 from bondchain.protocol.run.participants import Reports, Savings, saved_bytes
 from bondchain.protocol.run.progress import Progress
@@ -373,14 +372,13 @@ class Checkpoints:
     def _is_second_due(self, draft: Draft, progress: Progress) -> bool:
         """It would only add to any trouble that the first one has."""
         plan, roster, run_ahead = draft.plan, self._roster, self._run_ahead
-        count, most_count = len(plan.pending_checkpoints) + 1, MOST_PENDING if plan.layout.members else 2
-        if count > most_count or self._problem or not run_ahead.has_large_sites:
+        if len(plan.pending_checkpoints) >= MOST_PENDING or self._problem or not run_ahead.has_large_sites:
             return False
         return (
             self._is_due(draft, progress, at_once=False)
             and run_ahead.is_near(plan.pending_checkpoints[-1].layer, progress, draft.saved.newest_layer)
             and not draft.run.failure_history.has_run_out_of_memory
-            and has_room_for(count, progress.state_bytes, plan.layout.range_of, roster)
+            and has_room_for_both(progress.state_bytes, plan.layout.range_of, roster)
         )
 
     def _next_headway(self, plan: AttemptPlan) -> _Headway:

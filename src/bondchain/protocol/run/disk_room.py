@@ -16,7 +16,7 @@ import numpy as np
 from bondchain.mps.cost import site_bytes
 from bondchain.protocol.cluster.room import free_bytes
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import KEPT_MANIFESTS
+from bondchain.protocol.ledger import KEPT_MANIFESTS, MOST_PENDING
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.protocol.placement.memory import widest_bonds
 
@@ -61,12 +61,12 @@ def warning(
     )
 
 
-def has_room_for(count: int, state_bytes: float, writers: Collection[str], roster: Roster) -> bool:
-    """Could the disks take so many more checkpoints? `writers` are the nodes that must write them."""
+def has_room_for_both(state_bytes: float, writers: Collection[str], roster: Roster) -> bool:
+    """Could the disks take two more checkpoints? `writers` are the nodes that must write them."""
     machines = {who.machine for who in roster.identities(writers)}
-    own_bytes = count * roster.machines.copy_count * state_bytes / max(1, len(machines))
+    own_bytes = MOST_PENDING * roster.machines.copy_count * state_bytes / max(1, len(machines))
     has_each_room = all(free_bytes(roster, machine) >= own_bytes for machine in machines)
-    return has_each_room and count * state_bytes <= _room_bytes(roster)
+    return has_each_room and MOST_PENDING * state_bytes <= _room_bytes(roster)
 
 
 def _room_bytes(roster: Roster) -> float:

@@ -32,7 +32,6 @@ FREELY_RETAINED_BYTES = 2**29  # Beyond this, a node retains at most half as muc
 MOST_RETAINED_PER_S = 16  # Layers. Batches of small gates stop at each, and each costs a round of orders.
 LEAST_LEAD_LAYERS = 8  # With fewer, any slow gate would hold up the whole chain.
 LEAST_LARGE_LEAD_LAYERS = 2  # A large gate is shared by idle threads, so fewer gates need to be ready.
-GROUPS_LEAD_LAYERS = 3  # Spread gates vary more. With two, a late one soon holds up the whole chain.
 GROWTH = 1.2  # Sites are growing while the largest gets so many times as large within that many layers.
 VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
 MOST_TRIES_WITH_RETAINED = 3  # In a row. The next checkpoint then does without retained values.
@@ -94,9 +93,6 @@ class RunAhead:
             # While sites grow, it is one that will not last.
             has_pace = progress.slowest > max(plan.start_layer, self._grown_layer + LEAST_LARGE_LEAD_LAYERS)
             self._catch_up_layers = max(LEAST_LARGE_LEAD_LAYERS, self._catch_up_layers * has_pace)
-            is_affordable = layers_per_s * self._catch_up_s / CATCH_UP_SHARE >= GROUPS_LEAD_LAYERS
-            if plan.layout.members and has_pace and is_affordable and not self.cannot_spare_a_machine:
-                self._catch_up_layers = max(GROUPS_LEAD_LAYERS, self._catch_up_layers)
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
         threads = max(1, sum(node.threads for node in nodes))
         slowest_layer_s = self._dearest_gate_s * max(1.0, self._site_count / 2 / threads)
