@@ -85,6 +85,7 @@ CASES = {
     "jump": Case("jump", 54, 1024, 2e-3),
     "hotspot": Case("hotspot", 400, 256, 2e-4),
     "windows": Case("windows", 200, 256, 2e-4),
+    "roaming": Case("roaming", 1006, 256, 5e-4),
     "regions": Case("regions", 400, 256, 2e-4),
     "front": Case("front", 800, 128, 1e-4, fill=0.25),
     "idle": Case("idle", 1200, 64, 2e-4),
