@@ -63,6 +63,9 @@ class Case:
     threads: int = 8
     link: LinkSpeed = UNMEASURED_LINK
     spread: float = 0.2  # The standard deviation of the logarithm of a machine's speed.
+    speed: float = 1.0  # Of the typical machine.
+    helper_share: float = 1.0  # Of what mps/cost.py expects a further core to add to a gate.
+    link_spread: float = 0.0  # The standard deviation of the logarithm of a crossing's time.
     balance: bool = True
     seed: int = 0
 
@@ -85,7 +88,9 @@ CASES = {
     "jump": Case("jump", 54, 1024, 2e-3),
     "hotspot": Case("hotspot", 400, 256, 2e-4),
     "windows": Case("windows", 200, 256, 2e-4),
-    "roaming": Case("roaming", 1006, 256, 5e-4),
+    "roaming": Case("roaming", 1006, 256, 2e-3),
+    # With the gates and the crossings that were traced on 96 virtual machines of 2 cores.
+    "traced": Case("roaming", 1006, 256, 2e-3, speed=0.63, helper_share=0.55, link_spread=1.0),
     "regions": Case("regions", 400, 256, 2e-4),
     "front": Case("front", 800, 128, 1e-4, fill=0.25),
     "idle": Case("idle", 1200, 64, 2e-4),
@@ -201,7 +206,7 @@ class Cluster:
         assert self.layout
         bound_s = max(sites.work_s / case.machines / case.threads, sites.path_s.max())
         moves_per_site = self.moved_sites / case.qubits
-        return Outcome(self.now_s, bound_s, len(self.layout.ranges), self.layout_count, moves_per_site)
+        return Outcome(self.now_s, bound_s / case.speed, len(self.layout.ranges), self.layout_count, moves_per_site)
 
     def lead(self, tick: int) -> None:
         """One tick of the leader. Meanwhile the machines' speeds wander, and they take turns to report."""
@@ -235,7 +240,8 @@ class Cluster:
             keys = np.stack([machines, np.round(np.log2(costs_s))])
             groups, which = np.unique(keys, axis=1, return_inverse=True)
             for (machine, log_cost), modelled_s in zip(groups.T, np.bincount(which, costs_s), strict=True):
-                took_s = modelled_s * math.exp(self.rng.normal(0, 0.1) - self.log_speeds[int(machine)])
+                speed = self.case.speed * math.exp(self.log_speeds[int(machine)] - self.rng.normal(0, 0.1))
+                took_s = modelled_s / speed
                 self.stopwatches[int(machine)].add(2**log_cost, modelled_s, took_s, took_s)
             self.untimed = []
 
@@ -267,6 +273,8 @@ class Cluster:
             self.sending_until_s[sender] = max(self.sending_until_s[sender], self.now_s) + sending_s
             self.receiving_until_s[to] = max(self.receiving_until_s[to], self.now_s) + sending_s
             arrives_s = max(self.sending_until_s[sender], self.receiving_until_s[to], self.joins_s[to])
+            if spread := self.case.link_spread:
+                arrives_s += sending_s * max(0.0, self.rng.lognormal(0, spread) - 1)
             self.holders[site], self.arrives_s[site] = to, arrives_s + link.delay_s + HANDLING_S
             self.debts_s[[sender, to]] += SITE_CPU_S + CPU_S_PER_BYTE * size
 
@@ -282,14 +290,15 @@ class Cluster:
         bonds = bonds[np.lexsort((-self.spent_s[bonds], sites.layers[bonds], holders[bonds]))]
 
         # By machine: the work that a core does in this step. Sending is paid for first.
-        one_core_s = case.step_s * np.exp(self.log_speeds)
+        one_core_s = case.step_s * case.speed * np.exp(self.log_speeds)
         paid_s = np.minimum(self.debts_s, one_core_s * case.threads)
         self.debts_s -= paid_s
 
         # By ready gate: the work that it could use, and that which the gates before it on its machine take.
         machines, costs_s = holders[bonds], sites.costs_s(bonds)
         left_s = costs_s - self.spent_s[bonds]
-        wanted_s = np.minimum(left_s, one_core_s[machines] * speedup(costs_s, case.threads))
+        cores = 1 + case.helper_share * (speedup(costs_s, case.threads) - 1)
+        wanted_s = np.minimum(left_s, one_core_s[machines] * cores)
         before_s = np.cumsum(wanted_s) - wanted_s
         before_s -= before_s[np.searchsorted(machines, machines)]
         given_s = np.clip((one_core_s * case.threads - paid_s)[machines] - before_s, 0, wanted_s)
