@@ -70,6 +70,14 @@ def test_both_sites_of_a_gate_on_wide_bonds_come_out_before_it():
     assert [site.clock for site in loop.advance(UNTIL_DRY, Spent(), ALL)] == [1, 1]
 
 
+def test_a_site_that_has_come_out_does_not_wait_behind_a_long_gate(monkeypatch):
+    monkeypatch.setattr("bondchain.mps.gate.COST_TERMS_S", (2000.0, 0.0, 0.0))
+    _, loop = loop_of(Workload(6, brickwork(6, 1), Request()))
+    for index in range(6):
+        loop.put(zero_site(index), 1, 1, ALL, 0)
+    assert len(loop.advance(TilePace(math.inf, 0, 0, gather_s=1000), Spent(), ALL)) == 2
+
+
 def test_the_lowest_rank_goes_first_among_equal_clocks():
     _, loop = loop_of(Workload(6, brickwork(6, 1), Request()))
     for index, rank in enumerate([5, 5, 1, 1, 3, 3]):

@@ -116,13 +116,20 @@ static void wait_for_news(Loop *l, Spent *spent) {
     spent->waited_s += monotonic_s() - began_s;
 }
 
+/* A site that has come out must not wait behind a gate that lasts longer than it may wait. */
+static bool must_take_out(Loop *l, const Pace *pace) {
+    if (l->left_s == INFINITY) return false;
+    Site *next = l->ready_count ? l->row + (uint32_t)~l->best[1] : NULL;
+    double gate_s = next ? cost_s(l->batch.cost_s, next[0].tensor, next[1].tensor) : 0;
+    return l->left_s + pace->gather_s <= monotonic_s() + gate_s;
+}
+
 EXPORT void run_tiles(Loop *l, const Pace *pace, Spent *spent) {
     double wait_until_s = monotonic_s() + pace->wait_s;
     lock(l);
     while (l->ready_count || (is_calm(l) && monotonic_s() < wait_until_s)) {
         l->ready_count ? run_tile(l, pace, spent) : wait_for_news(l, spent);
-        bool must_take_out = l->left_s + pace->gather_s <= monotonic_s();
-        if (must_take_out || l->unwanted_count || spent->failure || spent->modelled_s >= pace->budget_s)
+        if (must_take_out(l, pace) || l->unwanted_count || spent->failure || spent->modelled_s >= pace->budget_s)
             break;
     }
     l->left_s = INFINITY, l->unwanted_count -= l->unwanted_count > 0;
