@@ -39,7 +39,7 @@ from bondchain.system.rate import MovingRate
 LAYER_RATE_WINDOW_S = 5.0
 REPORT_AGE_S = 0.1  # Reports may be this old, so a rate is not taken over any shorter time.
 UNHINDERED_SPEEDUP = 3  # A guess at how much faster sites could go, if they all wait for the horizon.
-RUN_AHEAD_S = 10.0  # A crash may lose this much more, as a checkpoint is named ahead of the fastest site.
+RUN_AHEAD_S = 40.0  # So far, if old values can be retained for checkpoints meanwhile (run_ahead.py).
 RUN_AHEAD_LAYERS = 128, 512  # Fewer let a hot spot stall the chain, and more gain nothing.
 LEAST_RUN_AHEAD_S = 1.0  # Whatever was asked: layers of small gates pass faster than orders come.
 READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first two.

@@ -22,9 +22,10 @@ from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, Spec
 from bondchain.protocol.messages import Retention
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.participants import Reports, Savings
-from bondchain.protocol.run.progress import Progress
+from bondchain.protocol.run.progress import RUN_AHEAD_LAYERS, Progress
 
 CATCH_UP_SHARE = 1 / 4  # Of the bound on unsaved work: the time that the slowest site may need to catch up.
+USUAL_CATCH_UP_S = 10.0  # A crash may lose this much more. A run that is slow gets the shortest lead instead.
 NOTICE_CATCH_UP_S = 10.0  # The same time, for a run that would have to be saved within a machine's notice.
 NOTICE_CATCH_UP_SHARE = 1 / 8  # Of what is left of a notice, once that has been given.
 RETAINED_MEMORY_SHARE = 0.05  # Of a node's memory.
@@ -87,7 +88,8 @@ class RunAhead:
             self._grown_bytes = sizes_bytes.max()
         if self.has_large_sites:
             catch_up_s = min(catch_up_s, self._asked_every_s)
-        self._catch_up_layers = max(1, int(min(layers_per_s * catch_up_s, MOST_LAYERS)))
+        usual_layers = max(min(RUN_AHEAD_LAYERS), layers_per_s * USUAL_CATCH_UP_S)
+        self._catch_up_layers = max(1, int(min(layers_per_s * catch_up_s, usual_layers, MOST_LAYERS)))
         if self.has_large_sites and self.notice_left_s == math.inf:
             # Until the slowest site has had a gate, as while a spare loads, its pace is only a hope.
             # While sites grow, it is one that will not last.
