@@ -42,6 +42,11 @@ def test_the_command_leaves_the_tls_libraries_to_its_children():
     assert subprocess.check_output([sys.executable, "-c", code]) == b"set()\n"
 
 
+def test_a_supervisor_loads_no_http_client():
+    code = "import sys, bondchain.launch.processes, bondchain.service.server; print('httpx' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", code]) == b"False\n"
+
+
 @pytest.mark.parametrize("module", [children.SUPERVISOR, children.COMPILER, children.MEMBER_WORKER])
 def test_a_fork_keeps_no_child_alive(module):
     code = (

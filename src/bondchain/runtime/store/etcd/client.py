@@ -6,9 +6,8 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from queue import Empty, SimpleQueue
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-import httpx
 import msgspec
 
 from bondchain.config import keys
@@ -16,6 +15,9 @@ from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.errors import BadInput
 from bondchain.runtime.store.store import StoreError
 from bondchain.system.shortage import as_json
+
+if TYPE_CHECKING:
+    import httpx
 
 _KEEP_TRYING_S = 3.0  # Longer than an election, which takes 1 to 2 s.
 _RETRY_AFTER_S = 0.05
@@ -60,6 +62,8 @@ class EtcdClient:
     """
 
     def __init__(self, config: Config, members: Sequence[CoordinatorConfig]) -> None:
+        import httpx  # Here, as a cluster on one host has no use for it, and a job waits for the imports.
+
         self._urls = [client_url(member) for member in members]
         self._favourite = 0  # The member that last answered with a quorum.
         self._silent: set[int] = set()
@@ -142,6 +146,8 @@ class EtcdClient:
 
     def get(self, url: str) -> Any:
         """A page that one member serves outside the gateway."""
+        import httpx
+
         try:
             with self._connections() as http:
                 return http.get(url, timeout=1).raise_for_status().json()
@@ -167,7 +173,7 @@ class EtcdClient:
                 self._http.close()
 
     @contextmanager
-    def _connections(self) -> Iterator[httpx.Client]:
+    def _connections(self) -> Iterator["httpx.Client"]:
         with self._lock:
             if self._is_closed:
                 raise StoreError("the connection to etcd is closed")
