@@ -59,6 +59,8 @@ def main() -> None:
         for module in _LIKELY_CHILDREN.get(word, ()):
             children.start_ahead(module)
     gc.disable()  # Modules are never garbage. Looking through them would slow the start, and the exit too.
+    # httpx does without its own command if that cannot be imported. It takes 50 ms, for click and rich.
+    sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]
     from bondchain.cli.app import app_for
 
     app = app_for(word)

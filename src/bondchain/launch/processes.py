@@ -143,6 +143,7 @@ def run_one_host(folder: Path, attached: bool) -> None:
 if __name__ == "__main__":
     # There is time to import the web server while the caller gets ready. Forks then share all that is loaded.
     importlib.import_module("bondchain.service.server")
+    importlib.import_module("numpy.ma")  # NumPy loads it at the first median, which is of the first layout.
     gc.freeze()
     gc.enable()
     if wanted := one_host.wait_for_start():
