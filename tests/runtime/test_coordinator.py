@@ -32,6 +32,12 @@ def test_one_costly_tick_delays_no_orders_but_many_are_rested_for() -> None:
     assert tick_period_s([0.03] * 8) == pytest.approx(8 * 0.03)
 
 
+def test_time_that_was_saved_is_spent_only_while_people_wait() -> None:
+    assert tick_period_s([0.003] * 8, saved_s=0.01) == 2 * 0.003
+    assert tick_period_s([0.003] * 8, saved_s=-0.01) == pytest.approx(12 * 0.003)
+    assert tick_period_s([0.003] * 8, is_awaited=False, saved_s=0.01) == pytest.approx(20 * 0.003)
+
+
 STEADY = [0.5 * count for count in range(1, 9)]
 
 

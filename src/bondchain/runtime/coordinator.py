@@ -104,6 +104,7 @@ AVERAGED_TICKS = 8
 GATHER_S = 0.05  # Reports pile up for so long. Waking for each would cost more than reading it.
 LISTENING_SHARE = 0.1  # Or for longer, if reading them would take more than this share of the time.
 AWAITED_FOR_S = 5.0  # After a command. A small job takes a dozen ticks from its submission to its result.
+AWAITED_SHARE, MOST_SAVED_S = 1 / 8, 0.05  # Of the time. What ticks have not used of that is saved for those.
 # A call needs the interpreter some twenty times. During a tick, Python's own 5 ms would make that 0.1 s.
 SWITCH_THREADS_AFTER_S = 0.001
 ANSWER_WITHIN_S = 20.0
@@ -116,15 +117,18 @@ ACCEPTOR_THREADS = 8  # All nodes call at once when a coordinator starts.
 log = logging.getLogger(__name__)
 
 
-def tick_period_s(costs_s: Sequence[float], is_awaited: bool = True) -> float:
+def tick_period_s(costs_s: Sequence[float], is_awaited: bool = True, saved_s: float = 0.0) -> float:
     """Ticks take a twentieth of the time, or up to an eighth while people wait. Very long ones take half.
 
     `costs_s` are those of the latest ticks, oldest first. The rest that a costly one earns is spread over
     those that follow: such a tick has usually begun a run, whose nodes wait for the next one's orders.
+    A leader that has had little to do has `saved_s` of its eighth, and spends that when people wait.
     """
     cost_s, mean_s = costs_s[-1], sum(costs_s) / len(costs_s)
-    unhurried_s = min((8 if is_awaited else 20) * mean_s, LONGEST_BUSY_TICK_S)
+    unhurried_s = min(mean_s / AWAITED_SHARE if is_awaited else 20 * mean_s, LONGEST_BUSY_TICK_S)
     with_rest_s = cost_s + min(cost_s, LONGEST_REST_S)
+    if is_awaited and saved_s > 0:
+        return max(SHORTEST_TICK_S, with_rest_s)
     return max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), unhurried_s, with_rest_s)
 
 
@@ -279,12 +283,17 @@ class CoordinatorProcess:
         sys.setswitchinterval(SWITCH_THREADS_AFTER_S)
         gc.freeze()  # A full collection stops every thread, and would go through all that has been imported.
         costs_s: deque[float] = deque(maxlen=AVERAGED_TICKS)
+        saved_s = MOST_SAVED_S
         while True:
             began_s = time.monotonic()
             self._tick(began_s, notice)
             costs_s.append(time.monotonic() - began_s)
-            period_s = tick_period_s(costs_s, is_awaited=began_s < self._awaited_until_s)
+            saved_s -= costs_s[-1]
+            period_s = tick_period_s(costs_s, began_s < self._awaited_until_s, saved_s)
             self._listen_until_next_tick(began_s + period_s, began_s + max(period_s, LONGEST_TICK_S))
+            saved_s = min(
+                max(saved_s + AWAITED_SHARE * (time.monotonic() - began_s), -MOST_SAVED_S), MOST_SAVED_S
+            )
 
     def _tick(self, now_s: float, notice: StopNotice | None) -> None:
         self._has_news, awake_s = False, self._waking_time.since_last_asked_s()
