@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import watching
+from bondchain.mps.spread import dealing
 from bondchain.mps.spread.orders import PartAction, PartWritten
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import plan_gate
@@ -33,7 +34,8 @@ def recorded(make, node_count, precision):
     gate = plan_gate(
         program, *map(group.spread, sites), Truncation(len(sites[1].schmidt), precision=precision)
     )
-    orders = gate.deal(hands_of(1 + node_count, 1e9)[1:], 0).orders
+    with patch.multiple(dealing, HIDING_SHARE=0.01, LEAST_HIDDEN_S=0):
+        orders = gate.deal(hands_of(1 + node_count, 1e9)[1:], 0).orders
     with (
         patch.object(Part, "take_rows", autospec=True, side_effect=Part.take_rows) as rows,
         patch.object(Part, "take_choice", autospec=True, side_effect=Part.take_choice) as choices,

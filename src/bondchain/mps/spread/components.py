@@ -18,7 +18,7 @@ BY_GRAM, MERGE_ROWS, MERGE_COLUMN_BYTES, DIRECT_UNTIL, WIDE_UNTIL = 0, 256, 2048
 VECTOR_TERMS = 2.2  # To find one eigenvector, for each entry of its Gram matrix.
 PIECE_COUNT = 4  # A slice squares its rows in so many pieces, and sends each while it makes the next.
 # A merge in pieces grows a corner of the matrix, once for each so many columns, and by less and less.
-COLUMNS_PER_GROWTH, LEAST_GROWTHS, MOST_GROWTHS, GROWTH_POWER = 512, 2, 6, 0.8
+COLUMNS_PER_GROWTH, LEAST_GROWTHS, MOST_GROWTHS, GROWTH_POWER = 384, 2, 6, 0.8
 UNEVEN_SHARE = 0.3  # A slice may merge so much more or less than its share, to keep within a sector.
 # With each of these, slices share that action and all later ones. Each repeats the earlier ones by itself.
 FIRST_SHARED = PartAction.FIND, PartAction.SQUARE, PartAction.MERGE
