@@ -73,7 +73,7 @@ def test_sliced_blocks_are_read_with_those_bits_too(precision):
     headers = spread_by(
         group, sites, [(0, 0, matrix)], Truncation(400, precision=precision, rule="compensated")
     )
-    assert any(bundle.slice_count > 1 for bundle in headers[0].spread.bundles)
+    assert any(bundle.sheaf for bundle in headers[0].spread.bundles)
     compare(group, headers)
 
 

@@ -11,14 +11,15 @@ from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.site import Site
 from bondchain.mps.spread import plan, steps
 from bondchain.mps.spread.components import GatePart
-from bondchain.mps.spread.orders import PartAction
+from bondchain.mps.spread.orders import PartAction, PartName, Tally
 from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import Directions, Finished, plan_gate
-from bondchain.mps.spread.sheaves import settled_count
+from bondchain.mps.spread.sheaves import SharedSheaves, settled_count
 from bondchain.mps.tensor import BlockTensor, Pattern
 from tests.mps.pairs import bits, random_gate, with_spectrum
 from tests.mps.spread.dealt import Group, as_program, small_steps
 from tests.mps.spread.test_any_dealing import compare_chain
+from tests.mps.spread.test_dealing import DENSE, planned
 from tests.mps.symmetries import charged_gate
 
 
@@ -163,6 +164,19 @@ def test_no_part_finds_vectors_early_while_its_node_has_another_to_weigh(set_kno
                 gate.take(made.report) for step in iter(part.next_step, None) if (made := step.run(1)).report
             ]
     assert outcomes[0] is None and len(outcomes[1].allotments) == 2
+
+
+def test_a_slice_leaves_its_sheaves_to_the_others_while_its_node_has_other_work():
+    gate = planned(DENSE)
+    names = [PartName(0, 0, 0, index) for index in (0, 1)]
+    slices = {name: GatePart(gate._try, gate._components, f"n{name.part}", name.part, 2) for name in names}
+    with small_steps():
+        shared = SharedSheaves(slices, 1)
+    for name in names:
+        shared.see_weighed(name, 0.99 ** np.arange(512.0), 0.0)
+    shared.choose(512, Tally.NONE)
+    assert [own.node for own in shared.allot([GatePart(gate._try, gate._components, "n0")])] == ["n1"]
+    assert [own.node for own in shared.allot([])] == ["n0"]
 
 
 @pytest.mark.parametrize("precision", ["auto", "double"])

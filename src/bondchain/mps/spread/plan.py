@@ -161,9 +161,10 @@ class SpreadGate:
             directions.allotments.extend(self._early_allotments(part.node))
         if len(self._weighed) == len(self._written) == len(self._parts):
             return self._finish()
-        weighing = {own.node for other, own in self._parts.items() if other not in self._weighed}
+        done = self._written if self._is_chosen else self._weighed
+        busy = [own for other, own in self._parts.items() if own.slice_count == 1 and other not in done]
         for shared in self._shared.values():
-            directions.allotments.extend(shared.allot(weighing))
+            directions.allotments.extend(shared.allot(busy))
         return directions if any(directions) else None
 
     def _begin_deal(self, orders: list[PartOrder], parts: list[GatePart], threads: int) -> None:

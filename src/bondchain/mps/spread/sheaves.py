@@ -6,7 +6,7 @@ take one sheaf at a time, the last ones narrower, and a slice on a slow machine 
 """
 
 from collections import deque
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import pairwise
 
 import numpy as np
@@ -21,6 +21,7 @@ EARLY_SHARE = 0.9  # Of the states that a component is likely to keep.
 EARLY_WEIGHT = 0.5  # Of the lightest that the bond had. A state that weighs less is not found early.
 LEAST_EARLY_SHARE = 0.05  # Of its part's cost. Smaller components are quicker found side by side.
 LEAST_REST = 0.5  # Of a round's states. Fewer that are left over join it.
+BUSY_SHARE = 0.05  # Of a sliced component's cost. A smaller part on a slice's node runs beside its sheaves.
 # Each sheaf reads all reflectors, so narrower ones cost more. Its strips should go evenly to the threads.
 LEAST_WIDTH, WIDTH_PER_THREAD = 256, 2 * STRIP_COLUMNS
 
@@ -113,15 +114,15 @@ class SharedSheaves:
         )
         return tuple(checkers) if kept else (), len(early) + len(self._late)
 
-    def allot(self, weighing: Collection[str]) -> list[Allotment]:
+    def allot(self, busy: Iterable[GatePart]) -> list[Allotment]:
         """A sheaf for each slice that is free. With the last, all are told that no more will come.
 
-        The choice waits for the nodes that are still `weighing` other parts, so they get none before it.
+        `busy` are the other parts that have work to do, which only their own nodes can. That goes first.
         """
         waiting, new = self._early if self._late is None else self._late, {}
-        free = [
-            name for name in self._free if self._late is not None or self._slices[name].node not in weighing
-        ]
+        least_terms = BUSY_SHARE * self._part.all_terms
+        busy_nodes = {part.node for part in busy if part.all_terms >= least_terms}
+        free = [name for name in self._free if self._slices[name].node not in busy_nodes]
         for name in free[: len(waiting)]:
             self._free.remove(name)
             new[name] = (_order(self._order_count, self._part, 0, waiting.popleft()),)
