@@ -12,4 +12,4 @@
 
 **Cost.** None that was seen.
 
-**Limits.** A link that is only slow still keeps its member.
+**Limits.** A link that is only slow [was mended later](a-group-crawled-over-one-slow-link.md).
