@@ -273,7 +273,7 @@ class HealthCheck:
         if new := [link for link in cut if link not in were_cut]:
             self._tell_the_roster(new)
 
-        suspect, others = _commonest_end(cut, reports, self.link_waits.slow)
+        suspect, others = _commonest_end(cut, reports)
         reason = f"{suspect} is cut off from {name_some(others)}"
         # A link is known to be broken only up to its sender's last word. Since then we may have been cut off.
         broken_s = max(roster.clock.waited_s(since_s[link]) - roster.silence_s(link.sender) for link in cut)
@@ -408,7 +408,7 @@ def _unanswered_links(reports: Reports) -> list[_Unanswered]:
     ]
 
 
-def _commonest_end(links: list[_Unanswered], reports: Reports, slow: Container[str]) -> tuple[str, list[str]]:
+def _commonest_end(links: list[_Unanswered], reports: Reports, slow: Container[str] = ()) -> tuple[str, list[str]]:
     """The node that most of these links have in common, and those at their other ends.
 
     Of two that tie, the likelier is one whose link is known to be `slow`, or that has no working link either.

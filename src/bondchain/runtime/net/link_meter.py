@@ -36,14 +36,14 @@ CRAWLS_FOR_S, PROVEN_AFTER_S = 1.0, 3.0  # Packets, and then bursts. A host may 
 CRAWLING_PAUSE_S = 5.0  # A slow peer makes packets crawl too, and may do so for long.
 
 
-class Traffic(NamedTuple):
+class PacketFlow(NamedTuple):
     """Of a node's packets in one direction."""
 
     size_bytes: int  # That have crossed since this was last counted.
     is_waiting: bool  # More have yet to.
 
 
-class Arrivals:
+class InwardStreams:
     """Counts the bytes that come on the streams of packets, each of which has a thread."""
 
     def __init__(self) -> None:
@@ -60,17 +60,17 @@ class Arrivals:
             with self._lock:
                 del self._counted_bytes[stream.socket]
 
-    def traffic(self) -> Traffic:
+    def traffic(self) -> PacketFlow:
         size_bytes = 0
         with self._lock:
             for connection, before in self._counted_bytes.items():
                 with suppress(OSError):
                     self._counted_bytes[connection] = received_bytes(connection)
                 size_bytes += self._counted_bytes[connection] - before
-        return Traffic(size_bytes, INWARD.is_in_use)
+        return PacketFlow(size_bytes, INWARD.is_in_use)
 
 
-ARRIVALS = Arrivals()  # A process has one link.
+ARRIVALS = InwardStreams()  # A process has one link.
 
 
 def answer(stream: Stream) -> None:
@@ -119,7 +119,7 @@ class _Crawl:
     def __init__(self) -> None:
         self._since_s, self._size_bytes = math.inf, 0
 
-    def see(self, traffic: Traffic, crawl_bytes_per_s: float) -> None:
+    def see(self, traffic: PacketFlow, crawl_bytes_per_s: float) -> None:
         now_s, self._size_bytes = time.monotonic(), self._size_bytes + traffic.size_bytes
         if not (traffic.is_waiting and self._size_bytes < crawl_bytes_per_s * (now_s - self._since_s)):
             self._since_s, self._size_bytes = now_s if traffic.is_waiting else math.inf, 0
@@ -146,7 +146,7 @@ class LinkMeter:
             with suppress(OSError):
                 each.shutdown(socket.SHUT_RDWR)
 
-    def see_packets(self, outward: Traffic, inward: Traffic) -> None:
+    def see_packets(self, outward: PacketFlow, inward: PacketFlow) -> None:
         """Call it about twice a second."""
         self._outward.see(outward, self._crawl_bytes_per_s)
         self._inward.see(inward, self._crawl_bytes_per_s)

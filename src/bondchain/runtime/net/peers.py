@@ -34,7 +34,7 @@ from bondchain.protocol.groups import CARGO_LANES, Carrier
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter, ReceiveArray, portions_of
 from bondchain.runtime.net.guests import GuestIntake, NoRuns
-from bondchain.runtime.net.link_meter import ARRIVALS, Traffic
+from bondchain.runtime.net.link_meter import ARRIVALS, PacketFlow
 from bondchain.runtime.net.precedence import OUTWARD, Precedence
 from bondchain.runtime.net.slow_link import AHEAD_S, Booking, Wire
 from bondchain.runtime.net.stream import (
@@ -308,14 +308,14 @@ class Peer:
                 return held_bytes > BACKLOG_BYTES and self._delivered_bytes > before
         return False
 
-    def traffic(self) -> Traffic:
+    def traffic(self) -> PacketFlow:
         before = self._counted_bytes
         with suppress(OSError, ValueError):
             if stream := self._stream:
                 self._counted_bytes, held_bytes = delivery(stream.socket)
                 is_same_stream = self._counted_bytes >= before
-                return Traffic(self._counted_bytes - before * is_same_stream, held_bytes > BACKLOG_BYTES)
-        return Traffic(0, False)
+                return PacketFlow(self._counted_bytes - before * is_same_stream, held_bytes > BACKLOG_BYTES)
+        return PacketFlow(0, False)
 
     def close(self) -> None:
         self._is_closed = True
@@ -509,9 +509,9 @@ class Peers:
         """The nodes to which packets are crawling: protocol/run/slow_links.py says who wants to know."""
         return {peer.receiver for peer in self._peers.values() if peer.receiver and peer.has_backlog_moved()}
 
-    def traffic(self) -> Traffic:
+    def traffic(self) -> PacketFlow:
         counts = [peer.traffic() for peer in self._peers.values() if peer.receiver]
-        return Traffic(sum(each.size_bytes for each in counts), any(each.is_waiting for each in counts))
+        return PacketFlow(sum(each.size_bytes for each in counts), any(each.is_waiting for each in counts))
 
     def are_reports_turned_away(self) -> bool:
         """As a revoked machine's are. A coordinator that is paused, dead or cut off takes no calls."""
