@@ -204,9 +204,9 @@ class Cluster:
             self.now_s += case.step_s
             self.work()
         assert self.layout
-        bound_s = max(sites.work_s / case.machines / case.threads, sites.path_s.max())
+        bound_s = max(sites.work_s / case.machines / case.threads, sites.path_s.max()) / case.speed
         moves_per_site = self.moved_sites / case.qubits
-        return Outcome(self.now_s, bound_s / case.speed, len(self.layout.ranges), self.layout_count, moves_per_site)
+        return Outcome(self.now_s, bound_s, len(self.layout.ranges), self.layout_count, moves_per_site)
 
     def lead(self, tick: int) -> None:
         """One tick of the leader. Meanwhile the machines' speeds wander, and they take turns to report."""

@@ -1,6 +1,6 @@
 # Sites run up to ten seconds ahead, and the lowest clock goes first
 
-A checkpoint can now also be taken behind the fastest site, so running ahead no longer adds as much to what a crash loses: see [unsaved-work.md](../saving/unsaved-work.md).
+The ten seconds have [since become forty](roaming-regions.md#what-changed). A checkpoint can now also be taken behind the fastest site, so running ahead no longer adds as much to what a crash loses: see [unsaved-work.md](../saving/unsaved-work.md).
 
 ## The problem
 Sites that run ahead hide a hot spot: they use the cores that it cannot. But a checkpoint is named ahead of the fastest
