@@ -16,6 +16,7 @@ TO_BARS, TO_ESTIMATE = ({"event": "extended", "trust": trust} for trust in ("bar
 CANCELLED, WHY = {"event": "extension_cancelled"}, "its extension was cancelled"
 TIGHT, DONE = Ladder((64,), 1e-9), {"event": "done"}
 TO_TIGHT, TO_LOOSER = (TO_BARS | {"caps": [64], "tolerance": each} for each in (1e-9, 1e-3))
+FROM_BARS = {"before": {"trust": "bars"}}
 FROM_TIGHT, FROM_LOOSEST = ({"before": {"tolerance": each}} for each in (1e-9, 0.1))
 
 
@@ -39,6 +40,8 @@ def outcome(awaited, finished, reason, events):
         (TIGHT, BY_BARS, WHY, [DONE, TO_TIGHT, TO_LOOSER, CANCELLED, DONE]),
         (TIGHT, BY_BARS, "", [DONE, TO_TIGHT, CANCELLED, DONE, TO_LOOSER, DONE]),
         (TIGHT, BY_BARS, "", [TO_LOOSER | FROM_LOOSEST, DONE]),  # A restored store has forgotten the wish.
+        (TIGHT, BY_BARS, "", [TO_LOOSER, DONE]),  # Likewise, and an earlier release made the extension.
+        (TIGHT, BY_BARS, "", [DONE, TO_LOOSER, DONE]),
     ],
 )
 def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
@@ -50,10 +53,9 @@ def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
     "case",
     [
         (Ladder((2, 4)), Ladder((2, 4, 8)), WHY, []),
-        (BY_BARS, BY_ESTIMATE, "", [TO_ESTIMATE]),
+        (BY_BARS, BY_ESTIMATE, "", [TO_ESTIMATE | FROM_BARS]),
         (BY_BARS, BY_ESTIMATE, "", [TO_BARS, CANCELLED, TO_BARS, TO_ESTIMATE]),
-        (BY_BARS, BY_ESTIMATE, WHY, [TO_ESTIMATE, DONE, TO_ESTIMATE, CANCELLED, DONE]),
-        (TIGHT, BY_BARS, "", [TO_LOOSER, DONE]),
+        (BY_BARS, BY_ESTIMATE, WHY, [TO_ESTIMATE | FROM_BARS, DONE, TO_ESTIMATE, CANCELLED, DONE]),
         (TIGHT, BY_BARS, "", [TO_LOOSER | FROM_TIGHT, DONE]),
         (TIGHT, BY_BARS, "", [DONE, TO_TIGHT, TO_LOOSER, DONE]),
         (

@@ -52,7 +52,7 @@ def test_a_backup_keeps_a_newer_job_apart_from_its_own_until_an_operator_prunes_
 
     start()
     assert (
-        f"kept 1 stray run (0.0 MiB), which only --strays erases: {forgotten}" in say("store", "prune").stdout
+        f"kept 1 stray run (0.0 MiB), which only --strays prunes: {forgotten}" in say("store", "prune").stdout
     )
     status = json.loads(say("status", "r1", "--json").stdout)
     assert (status["run"], status["id"], status["stray_count"]) == ("r1", first, 1)
@@ -61,10 +61,13 @@ def test_a_backup_keeps_a_newer_job_apart_from_its_own_until_an_operator_prunes_
         refused = say(command, "r2")
         assert refused.returncode == 2 and new in refused.stderr and forgotten in refused.stderr
     assert f"there is no run {forgotten}" in say("result", forgotten).stderr
-    assert "would erase 1 stray run" in say("store", "prune", "--strays", "--dry-run").stdout
+    assert (
+        "would move 1 stray run (0.0 MiB) to the trash"
+        in say("store", "prune", "--strays", "--dry-run").stdout
+    )
     assert len(hidden) == 2 and all(any(path.glob("points/*")) for path in hidden)
 
-    assert "erased 1 stray run" in say("store", "prune", "--strays").stdout
+    assert "moved 1 stray run (0.0 MiB) to the trash" in say("store", "prune", "--strays").stdout
     assert not any(path.exists() for path in hidden)
     assert say("result", "r2").returncode == 0 and say("verify").returncode == 0
 

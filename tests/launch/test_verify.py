@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.launch import one_host as local
-from bondchain.launch.verify import check_history, verify
+from bondchain.launch.verify import check_history, reading_from_outside, verify
 from bondchain.mps.site import read_sites, write_sites
 from bondchain.protocol.files import folder_of
 from bondchain.protocol.ledger import Ledger
@@ -22,6 +22,7 @@ from bondchain.schemas.shards import Shard
 from bondchain.schemas.submission import Tuning
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
+from tests.launch.test_backups import KEYS, commit, sqlite_config
 from tests.mps.dynamic.chains import random_chain
 from tests.service.clusters import one_host, submission
 
@@ -165,6 +166,28 @@ def run(stopped, tmp_path):
     run = Copy(stopped, tmp_path / "copy")
     assert run.breaches() == ""
     return run
+
+
+def test_a_run_that_is_given_more_caps_meanwhile_is_no_breach(tmp_path):
+    circuit = workload("lab", tmp_path, 8, 8)
+    where = "--dir", tmp_path / "cluster"
+    assert bondchain("run", circuit, "--max-bond", 4, *where).returncode == 0
+    before = local.read_store(tmp_path / "cluster", Ledger.PREFIX)
+    assert bondchain("run", circuit, "--max-bond", "4,8", *where).returncode == 0
+
+    def read(prefix):
+        return before if prefix == Ledger.PREFIX else local.read_store(tmp_path / "cluster", prefix)
+
+    assert [each.breaches for each in verify(local.load_config(tmp_path / "cluster"), read)] == [[]]
+
+
+def test_a_store_that_the_coordinator_has_left_behind_is_not_checked(tmp_path, monkeypatch):
+    commit(config := sqlite_config(tmp_path), KEYS)
+    with reading_from_outside(config) as read:
+        assert read("")
+    monkeypatch.setattr("bondchain.launch.verify.is_listening", lambda _: True)
+    with pytest.raises(BadInput, match="not on this host"), reading_from_outside(config):
+        pass
 
 
 def test_a_blank_store_does_not_pass_for_that_of_a_new_cluster(run):

@@ -17,7 +17,6 @@ from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
 from tests.simulation.promises.other_stores import work_of
 from tests.simulation.test_blame import begin
-from tests.simulation.test_saving import switch_on
 from tests.simulation.test_stalls import cut_the_workers_apart
 
 open_bug = partial(open_bug, raises=StillThere)
@@ -28,25 +27,6 @@ def comes_true(cluster, condition, within_s):
     while not condition() and cluster.world.now_s < deadline_s:
         cluster.world.run_for(0.1)
     return condition()
-
-
-@open_bug("a deletion spares only what a disk in reach has shown")
-def test_deleting_under_a_backup_leaves_a_newer_result_that_no_disk_in_reach_has_shown():
-    with swaps("a series", keep_state=True) as told:
-        cluster, holders = told.cluster, ["m1", "m2"]
-        told.save_more(1)
-        told.suspend()
-        backup, old_disk = told.back_up(), cluster.machines["m0"].volume.image()
-        told.finish()
-        result = [name for name in cluster.saved.copies if "/input/" not in name]
-        told.put_back(backup, is_restored=False, away=cluster.machines)
-        cluster.machines["m0"].volume.restore(old_disk)
-        switch_on(cluster, ["m0"])
-        told.delete()
-        switch_on(cluster, holders)
-        cluster.world.run_for(60)
-        only_in_the_trash = [name for name in result if not cluster.files(name)]
-        demand(not only_in_the_trash, only_in_the_trash)
 
 
 @open_bug("lists have no clock for standstills")

@@ -1,7 +1,7 @@
 """The trash of a real folder. Tests of its room use a small tmpfs, in a mount namespace of their own."""
 
-import asyncio
 import errno
+import io
 import json
 import os
 import shutil
@@ -9,10 +9,11 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from bondchain.protocol.ledger import Ledger
@@ -22,7 +23,8 @@ from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.sqlite import SqliteStore
 from bondchain.runtime.store_room import RoomForStore
 from bondchain.runtime.tasks import perform
-from bondchain.service.upload import BeyondShare, DiskShare, receive
+from bondchain.service.submitting import Submissions
+from bondchain.service.upload import BeyondShare, DiskShare
 from tests.command import bondchain, workload
 from tests.etcd_cluster import eventually
 from tests.launch.test_store_trouble import must
@@ -201,42 +203,55 @@ def test_the_oldest_goes_first_whatever_the_clock_and_across_restarts(disk, cloc
     assert disk.trash.erase_oldest(1) and disk.trash.jobs() == {"r2"}
 
 
-@pytest.mark.parametrize(("size_mib", "left"), [(0, "r1 r2 r3 r4"), (1, "r2 r3 r4"), (2, "r4"), (9, None)])
-def test_a_write_that_exceeds_a_quota_is_made_again_with_room_from_the_trash(disk, size_mib, left):
+@pytest.fixture
+def quota(disk, tmp_path, monkeypatch):
+    """It has 8 MiB in the trash and 1 MiB to spare, and no count shows that."""
+
+    class Limited(io.FileIO):
+        def write(self, data):
+            used_bytes = sum(each.stat().st_size for each in tmp_path.rglob("*") if each.is_file())
+            if used_bytes + memoryview(data).nbytes > 9 * MIB:
+                raise OSError(errno.EDQUOT, "Disk quota exceeded")
+            return super().write(data)
+
     deleted(disk, "r1", "r2", "r3", "r4", data=bytes(2 * MIB))
-
-    def fill(file):
-        if disk.trash.size_bytes() + 2 * size_mib * MIB > 8 * MIB:
-            raise OSError(errno.EDQUOT, "Disk quota exceeded")
-        file.write(b"shard")
-
-    if left is None:
-        with pytest.raises(OSError, match="quota"):
-            disk.write("r5/points", ".npz", fill)
-    else:
-        assert {disk.write("r5/points", ".npz", fill)} == disk.scan(())
-    assert disk.trash.jobs() == set((left or "").split())
+    open_path = Path.open
+    monkeypatch.setattr(
+        Path,
+        "open",
+        lambda path, mode="r", *rest, **named: (
+            Limited(path, "x+") if mode == "x+b" else open_path(path, mode, *rest, **named)
+        ),
+    )
 
 
-@pytest.mark.parametrize(("size_mib", "could_fit"), [(3, True), (5, False)])
-def test_an_upload_that_no_erasing_would_fit_into_the_quota_is_refused_for_good(
-    disk, tmp_path, monkeypatch, size_mib, could_fit
+@pytest.mark.parametrize(("size_mib", "left"), [(1, "r1 r2 r3 r4"), (2, "r2 r3 r4"), (4, "r4"), (9, "")])
+def test_a_write_that_exceeds_a_quota_is_made_again_with_room_from_the_trash(disk, quota, size_mib, left):
+    assert {write(disk, "r5/points", bytes(size_mib * MIB))} == disk.scan(())
+    assert disk.trash.jobs() == set(left.split())
+
+
+@pytest.mark.parametrize("kind", ["a shard", "a copy"])
+def test_a_file_that_can_never_fit_into_a_quota_erases_nothing(disk, quota, kind):
+    expected = f"r5/points/{64 * 'a'}-{10 * MIB}.npz" if kind == "a copy" else ""
+    with pytest.raises(OSError, match="quota"):
+        disk.write("r5/points", ".npz", lambda file: np.savez(file, np.ones(10 * MIB, np.uint8)), expected)
+    assert len(disk.trash.jobs()) == 4 and not disk.scan(())
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "size_mib", "could_fit"), [(1, 8, True), (1, 10, False), (2, 4, True), (2, 5, False)]
+)
+def test_an_upload_whose_copies_can_never_fit_into_a_quota_is_refused_at_once(
+    disk, quota, tmp_path, machine_count, size_mib, could_fit
 ):
-    """The trash gives way for any other refusal."""
-
-    async def stream():
-        yield b'--b\r\nContent-Disposition: form-data; name="circuit"\r\n\r\n' + bytes(1000)
-
-    def refuse(*_, **__):
-        raise OSError(errno.EDQUOT, "Disk quota exceeded")
-
-    deleted(disk, "r1", "r2", data=bytes(2 * MIB))
-    headers = {"content-type": "multipart/form-data; boundary=b", "content-length": str(size_mib * MIB)}
-    request, share = SimpleNamespace(headers=headers, stream=stream), DiskShare(tmp_path, {}, disk.trash)
-    monkeypatch.setattr(Path, "touch", refuse)
-    with pytest.raises(OSError) as refusal:
-        asyncio.run(receive(request, share, most_bytes=10 * MIB))
-    assert refusal.value.errno == errno.EDQUOT and isinstance(refusal.value, BeyondShare) != could_fit
+    machines = [SimpleNamespace(data_dir=tmp_path)] * machine_count
+    process = SimpleNamespace(disk=disk, disk_root=tmp_path, file_system=disk._system)
+    process.config = SimpleNamespace(machines=machines, copy_count=machine_count)
+    (submissions := Submissions.__new__(Submissions))._process = process
+    with nullcontext() if could_fit else pytest.raises(BeyondShare):
+        submissions._check_has_room_for_copies(size_mib * MIB)
+    assert len(disk.trash.jobs()) == 4 and not disk.scan(())
 
 
 def on_a_small_disk(folder, scene, options="size=100m"):
@@ -263,7 +278,8 @@ def write_in_pieces(folder):
             least_free_bytes.append(shutil.disk_usage(folder).free)
 
     disk.write("r9/points", ".npz", fill)
-    assert len(least_free_bytes) == 45 and min(least_free_bytes) > 5 * MIB
+    assert len(least_free_bytes) == 2 * 45  # The second time only to learn its size.
+    assert min(least_free_bytes) > 5 * MIB
     assert disk.trash.jobs() == {"r4", "r5", "r6", "r7"}
 
 
@@ -271,6 +287,13 @@ def write_all_at_once(folder):
     disk = with_a_trash_of_80_mib(folder)
     write(disk, "r9/points", bytes(98 * MIB))
     assert not disk.trash.jobs() and disk.is_nearly_full()
+
+
+def write_what_can_never_fit(folder):
+    disk = with_a_trash_of_80_mib(folder)
+    with pytest.raises(OSError, match="No space"):
+        disk.write("r9/points", ".npz", lambda file: [file.write(bytes(MIB)) for _ in range(101)])
+    assert len(disk.trash.jobs()) == 8
 
 
 def upload(folder):
@@ -304,6 +327,10 @@ def fill_beside_the_store(folder):
 )
 def test_the_trash_gives_way_as_far_as_a_small_disk_needs(tmp_path, scene):
     on_a_small_disk(tmp_path, scene)
+
+
+def test_the_trash_does_not_give_way_for_more_than_the_disk_holds(tmp_path):
+    on_a_small_disk(tmp_path, write_what_can_never_fit)
 
 
 def use_up_the_inodes(folder):

@@ -62,6 +62,20 @@ def test_accepting_an_extension_that_has_nothing_new_is_no_cancellation(shots):
     assert shots.cluster.world.tally["history: accepted"] == 1
 
 
+def test_a_damaged_batch_that_no_result_needs_leaves_the_disks(shots):
+    cluster, needed = shots.cluster, set(shots.cluster.saved.point_files)
+    shots.say(more_shots(shots))
+    cluster.until(lambda: set(cluster.saved.point_files) - needed)
+    shots.say(CANCEL)
+    shots.end()
+    cluster.world.run_for(10)
+    spare = min(set(cluster.saved.point_files) - needed)
+    for machine, name in cluster.files(spare):
+        machine.volume.rot(name)
+    cluster.until(lambda: not cluster.files(spare), 200)
+    assert shots.end().trajectory_count == 16
+
+
 def test_accepting_further_caps_before_any_has_ended_goes_back_to_the_single_one(plain):
     plain.end()
     assert plain.say(plain.submission(Ladder((2, 4))), ACCEPT, ACCEPT) == ["r1"] * 3

@@ -18,14 +18,14 @@ def prune(
     # store's jobs, which only the trash would keep. Turn it on once no other store will be put back.
     # Journal: journal/saving/harmless-backups.md.
     strays: Annotated[
-        bool, Option("--strays", help="Also erase the runs that the store does not know, with their results.")
+        bool, Option("--strays", help="Also prune the runs that the store does not know, with their results.")
     ] = False,
-    dry_run: Annotated[bool, Option("--dry-run", help="Only say what would be erased.")] = False,
+    dry_run: Annotated[bool, Option("--dry-run", help="Only say what would be pruned.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Erase the checkpoints and readings that earlier leaders have left, and that this store does not need.
+    """Move to the trash the checkpoints and readings that earlier leaders left, and this store does not need.
 
-    If the store is a backup, they may be what the newer store needs. They go to the trash.
+    If the store is a backup, they may be what the newer store needs.
     """
     pruned = client.prune(strays, dry_run)
     if as_json:
@@ -37,16 +37,16 @@ def prune(
         print(f"note: the disks of {names} are out of sight. Prune again once they are back", file=sys.stderr)
     if not pruned.is_finished:
         raise Unreachable(
-            "the machines are still erasing, or their disks fail. Prune again to see what is left"
+            "the machines are still pruning, or their disks fail. Prune again to see what is left"
         )
 
 
 def _lines(pruned: Pruned, with_strays: bool, dry_run: bool) -> list[str]:
-    erased = "would erase" if dry_run else "erased"
-    lines = [f"{erased} {_amount(pruned.leftover_count, 'leftover', pruned.leftover_bytes)}"]
+    moved = "would move {} to the trash" if dry_run else "moved {} to the trash"
+    lines = [moved.format(_amount(pruned.leftover_count, "leftover", pruned.leftover_bytes))]
     if pruned.strays or with_strays:
         amount = _amount(len(pruned.strays), "stray run", pruned.stray_bytes)
-        line = f"{erased} {amount}" if with_strays else f"kept {amount}, which only --strays erases"
+        line = moved.format(amount) if with_strays else f"kept {amount}, which only --strays prunes"
         lines.append(f"{line}: {_name_some(pruned.strays)}" if pruned.strays else line)
     if pruned.kept_for:
         lines.append(f"kept the work that these jobs may yet adopt: {_name_some(pruned.kept_for)}")

@@ -16,7 +16,7 @@ from bondchain.client import Client
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch.one_host import read_sqlite
-from bondchain.launch.this_host import has_had_jobs
+from bondchain.launch.this_host import has_had_jobs, is_listening, own_folder
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.disks import machine_mark_folder
@@ -28,6 +28,7 @@ from bondchain.reference.state import ChainCheck
 from bondchain.results.members import ListOutline, decode_list
 from bondchain.runtime.store.opening import open_store
 from bondchain.runtime.store.store import LEFT_OUT, Read, StoreError, read_history, read_ledger
+from bondchain.runtime.store.writers import is_open
 from bondchain.runtime.trash import trashed_copies
 from bondchain.schemas.shards import fits_name
 
@@ -66,14 +67,19 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
         missing_count = job.event - job.forgotten - event_count
         if missing_count > 0 and job.id in read_ledger(read, job.id).runs:
             check_result.breaches.append(f"the history lacks {missing_count} events")
+        # A history that has grown meanwhile may tell of an extension, and must be held against its entry.
+        current = read_ledger(read, job.id) if missing_count < 0 or len(stretches) > 1 else ledger
+        if job.id not in current.runs:
+            continue  # It has been deleted.
+        job = current.job(job.id)
         sound: dict[str, Path] = {}  # A copy of each file. The first run finds the program for the others.
-        for run in ledger.runs_in(job.id):
+        for run in current.runs_in(job.id):
             spec = run.spec
             keep_state = spec.keep_state or job.spec.keep_state  # A rung's own changes over time.
             for own in (_events_of(run, job, stretch) for stretch in stretches):
                 check_result.breaches += check_history(own, spec.site_count, keep_state, bool(spec.outline))
-            sound |= check_copies(job, run, ledger.saved[run.id], check_result, is_spread)
-            _check_files(run, ledger.saved[run.id], sound, check_result)
+            sound |= check_copies(job, run, current.saved[run.id], check_result, is_spread)
+            _check_files(run, current.saved[run.id], sound, check_result)
         check_results.append(check_result)
     return check_results
 
@@ -114,7 +120,7 @@ def reading_from_outside(config: Config) -> Iterator[Read]:
     """For a cluster of fixed machines. With etcd, it needs the store's keys and a quorum."""
     try:
         if config.store == "sqlite":
-            if not config.sqlite_path.exists():
+            if not config.sqlite_path.exists() or _serves_from_another_file(config):
                 raise BadInput("the cluster's store is not on this host.", "run this on its coordinator.")
             yield partial(read_sqlite, config)
         else:
@@ -122,6 +128,12 @@ def reading_from_outside(config: Config) -> Iterator[Read]:
                 yield store.read
     except StoreError as error:
         raise Unreachable(f"cannot read the store: {error}") from None
+
+
+def _serves_from_another_file(config: Config) -> bool:
+    """A coordinator that has moved leaves a dead store behind."""
+    is_served = is_listening(config.coordinators[0])  # First, as it may be starting.
+    return is_served and not (own_folder(config) or is_open(config.sqlite_path))
 
 
 def stretches_of(events: list[HistoryEntry]) -> list[list[HistoryEntry]]:

@@ -8,7 +8,7 @@ never been put back shows none.
 import msgspec
 
 from bondchain.protocol.files import CheckpointName, Label, attempt_of, folder_of, run_of
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.ledger import Ledger, Run
 from bondchain.protocol.names import job_number
 from bondchain.schemas.status import Restoration
 
@@ -47,6 +47,9 @@ class SignsOfNewerStore:
 
     def is_from_a_backup(self, job: str) -> bool:
         return is_from_a_backup(self._restoration, job)
+
+    def as_inherited(self, run: str) -> Run | None:
+        return self._runs.get(run)
 
     def point_to(self, leftover: str) -> bool:
         """Is there a sign that a newer store has named this folder or file?"""

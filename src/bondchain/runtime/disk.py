@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import cache
 from pathlib import Path
 from typing import IO, Any, TypeVar, cast
 
@@ -110,13 +111,42 @@ class NewFile(TimedFile):
     def __init__(self, raw: io.RawIOBase, timer: HangTimer, trash: Trash) -> None:
         super().__init__(raw, timer)
         self._trash, self._unchecked_bytes = trash, 0
+        self.whole_bytes: Callable[[], int] = int  # How large it will be. Asking may take as long as writing.
 
     def write(self, data: Any, /) -> int:
         self._unchecked_bytes += (size_bytes := memoryview(data).nbytes)
         if self._unchecked_bytes >= LOOK_AT_ROOM_EVERY_BYTES:
             self._unchecked_bytes = 0
-            self._trash.make_room(size_bytes)
+            self._make_room(size_bytes)
         return super().write(data)
+
+    def _make_room(self, size_bytes: int) -> None:
+        if (spare_bytes := self._trash.spare_bytes()) is not None and spare_bytes < size_bytes:
+            self._trash.check_could_make_room(self.whole_bytes() - self.tell())
+        self._trash.make_room(size_bytes)
+
+
+class _Tally(io.RawIOBase):
+    """A file that keeps nothing but its size."""
+
+    def __init__(self) -> None:
+        self.size_bytes = self._place = 0
+
+    def write(self, data: Any, /) -> int:
+        self._place += (size_bytes := memoryview(data).nbytes)
+        self.size_bytes = max(self.size_bytes, self._place)
+        return size_bytes
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        self._place = offset + (0, self._place, self.size_bytes)[whence]
+        return self._place
+
+
+def _size_after(fill: Callable[[IO[bytes]], object]) -> int:
+    tally = _Tally()
+    with suppress(OSError):  # Then it is at least so large.
+        fill(cast(IO[bytes], tally))
+    return tally.size_bytes
 
 
 class FileSystem:
@@ -136,6 +166,38 @@ class FileSystem:
 
     def is_nearly_full(self) -> bool:
         return self.free_bytes() < room_of(self._nearest_folder()).ample_bytes
+
+    def could_take(self, measure: Callable[[], int]) -> bool:
+        """False if not even an empty trash would leave room for so many bytes, and would go in vain.
+
+        No count shows a quota. So whatever the trash does not cover is written on trial.
+        """
+        trash_bytes = self.trash.shared_size_bytes()
+        if not trash_bytes or (size_bytes := measure()) <= trash_bytes + PROBE_BYTES:
+            return True
+        if self._takes_now(size_bytes - trash_bytes):
+            return True
+        room_bytes = self.trash.shared_room_bytes(size_bytes)
+        return room_bytes > trash_bytes and self._takes_now(size_bytes - room_bytes)
+
+    def _takes_now(self, size_bytes: int) -> bool:
+        if size_bytes <= 0 or size_bytes > room_of(self.root).free_bytes:
+            return size_bytes <= 0
+        partial = f"incoming_trial/{secrets.token_hex(8)}{PARTIAL}"
+        chunk = memoryview(os.urandom(min(size_bytes, CHUNK_BYTES)))  # Zeros might take no room.
+        try:
+            with cast(NewFile, self.create(partial)) as file:  # NFS may refuse only when it is closed.
+                while size_bytes > 0:
+                    with self.changes.timing(CHUNK_BYTES):
+                        size_bytes -= file.raw.write(chunk[:size_bytes]) or 0  # The trash stays as it is.
+        except OSError as error:
+            if error.errno not in NO_ROOM:
+                raise
+            return False
+        finally:
+            with suppress(OSError):
+                self.remove(partial)
+        return True
 
     def _nearest_folder(self) -> Path:
         return next(path for path in (self.root, *self.root.parents) if path.exists())
@@ -292,14 +354,19 @@ class Disk:
     def trash(self) -> Trash:
         return self._system.trash
 
-    def with_room(self, change: Callable[[], T]) -> T:
-        """Make the change. While the disk refuses it for want of room, the trash gives way, ever further."""
+    def with_room(self, change: Callable[[], T], size_bytes: Callable[[], int] = int) -> T:
+        """Make the change. While the disk refuses it for want of room, the trash gives way, ever further.
+
+        But not if the change needs so many bytes that the whole trash would not do.
+        """
         wanted_bytes = CHUNK_BYTES
         while True:
             try:
                 return change()
             except OSError as error:
-                if error.errno not in NO_ROOM or not self.trash.erase_oldest(wanted_bytes):
+                if error.errno not in NO_ROOM or not self._system.could_take(size_bytes):
+                    raise
+                if not self.trash.erase_oldest(wanted_bytes):
                     raise
                 wanted_bytes *= 4
 
@@ -379,11 +446,12 @@ class Disk:
     ) -> str:
         """Make a file, and return its name. It is kept only if the disk gives back what `fill` has written.
 
-        `fill` may be called again after a refusal, and must then write all of it again.
+        `fill` may be called again when room is short, even while it runs, and must write all of it each time.
         `early_names` gets the name before the wait for the disk. Until then the file has its `unsynced_name`.
         """
         assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
-        return self.with_room(lambda: self._write(folder, suffix, fill, expected, early_names))
+        size = cache(lambda: size_of(expected) if expected else _size_after(fill))
+        return self.with_room(lambda: self._write(folder, suffix, fill, expected, early_names, size), size)
 
     def _write(
         self,
@@ -392,10 +460,13 @@ class Disk:
         fill: Callable[[IO[bytes]], object],
         expected: str,
         early_names: list[str] | None,
+        size_bytes: Callable[[], int],
     ) -> str:
         partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:
+                if isinstance(file, NewFile):
+                    file.whole_bytes = size_bytes
                 if expected:
                     fill(file)
                     if (name := f"{folder}/{content_name(file, suffix, like=expected)}") != expected:

@@ -10,6 +10,7 @@ from bondchain.runtime.disk_room import share_their_room
 from bondchain.runtime.store import reserve
 from bondchain.runtime.store.etcd.full_disk import is_full
 from bondchain.runtime.store.folder import forget_restored_jobs, restored_jobs
+from bondchain.runtime.store.raw_keys import jobs_in_files
 from bondchain.runtime.store.store import StoreError
 from bondchain.runtime.trash import IsWanted
 from bondchain.schemas.refusals import NotLeader
@@ -25,6 +26,7 @@ class RoomForStore:
         self._process, self._trash = process, process.disk.trash
         self._trash.ask_the_store = self._as_leader
         self._has_read_store = False
+        self._jobs_in_files: set[str] | None = None  # Until then.
 
     def of_leader(self) -> StoreRoom:
         """A SQLite store is short only of room on its disk. Under a quota, only that tells the trash."""
@@ -64,9 +66,13 @@ class RoomForStore:
         return cache(partial(self._is_in_own_store, restored_jobs(self._process.settings.data_dir)))
 
     def _is_in_own_store(self, restored: set[str], label: str) -> bool:
-        """As far as a store that does not serve can tell, or the restore that has made it."""
+        """As far as a store that does not serve can tell, or the restore that has made it, or its files."""
         if (job := label.partition(".")[0]) in restored:
             return True
         with suppress(StoreError):
             return bool(self._process.store.read_keys([run_key(job)]))
-        return self._process.known_ledger.wants_from_trash(label)
+        if (ledger := self._process.known_ledger).store_id:
+            return ledger.wants_from_trash(label)
+        if self._jobs_in_files is None:
+            self._jobs_in_files = jobs_in_files(self._process.settings.data_dir)
+        return job in self._jobs_in_files

@@ -8,10 +8,12 @@ The trash counts as free room, so it *gives way*: before each large write, once 
 refused all the same, as under a quota. It does so
 
     - only for a shortage that a refusal or a plausible count shows (disk_room.py), and while that helps;
+    - never for a file that would not fit even then (`FileSystem.could_take`);
     - never for what the serving store has, and so not before the process knows what that is;
     - oldest first among all data folders that share their room.
 """
 
+import errno
 import heapq
 import os
 import shutil
@@ -146,6 +148,18 @@ class Trash:
         """With the other trashes that give way to a write here."""
         return sum(each.contents().size_bytes for each in self._folders())
 
+    def shared_room_bytes(self, enough_bytes: int) -> int:
+        """What those take on the disk, which is far more for small files. It counts only so far."""
+        room_bytes = 0
+        for entry in self._oldest_first():
+            for folder, _, names in os.walk(entry.path):
+                for path in folder, *(f"{folder}/{name}" for name in names):
+                    with suppress(OSError):
+                        room_bytes += 512 * os.lstat(path).st_blocks
+                if room_bytes >= enough_bytes:
+                    return room_bytes
+        return room_bytes
+
     def spare_bytes(self) -> int | None:
         """How much can be written before the trash has to give way. None if it is empty."""
         return max(0, -self._lack(0).size_bytes) if self._entries() else None
@@ -170,6 +184,12 @@ class Trash:
                 # Listed first, so that what another machine erases meanwhile is not erased here once more.
                 queue = self._unwanted(self._oldest_first(), self.ask_the_store())
                 self._erase_for_counts(queue, needed_bytes)
+
+    def check_could_make_room(self, needed_bytes: int) -> None:
+        """As far as the counts tell. Raises OSError as a full disk does."""
+        lacking_bytes = needed_bytes - room_of(self._root).free_bytes
+        if lacking_bytes > self.shared_size_bytes() and lacking_bytes > self.shared_room_bytes(lacking_bytes):
+            raise OSError(errno.ENOSPC, f"No space for {needed_bytes:,} more bytes, even without the trash")
 
     def erase_oldest(self, wanted_bytes: int, is_wanted: IsWanted | None = None) -> bool:
         """After a refused write, give way by so much. Returns whether anything was erased."""

@@ -1,6 +1,7 @@
 """From an upload to a confirmed job. Whatever a researcher sends, only their own submissions wait for it."""
 
 import asyncio
+import errno
 import math
 import secrets
 import time
@@ -20,6 +21,7 @@ from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import warm_up
 from bondchain.errors import BadInput, CompilerLost
 from bondchain.protocol.drafts import draft_job
+from bondchain.protocol.files import size_of
 from bondchain.protocol.leader.commands import Submit, Ticket
 from bondchain.protocol.leader.kept_limits import KeptLimits
 from bondchain.protocol.leader.store_quota import STORED_BYTES_PER_USER, stored_bytes, why_over_quota
@@ -29,7 +31,8 @@ from bondchain.protocol.names import job_number
 from bondchain.readout.request import MAX_TEXT
 from bondchain.reference.state import StateSurvey
 from bondchain.runtime.coordinator import CoordinatorProcess
-from bondchain.runtime.disk_room import NO_ROOM
+from bondchain.runtime.disk import PROBE_BYTES
+from bondchain.runtime.disk_room import NO_ROOM, share_their_room
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.submission import Submission
@@ -245,7 +248,7 @@ class Submissions:
                 if job and not await on_thread(self._mending.is_needed, job):
                     await on_thread(self._note_repeat, job, ticket)
                     return job
-                spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
+                spec = await on_thread(self._prepare_with_room, caller, upload, folder)
                 spec = self._repeats.remember(sent, spec)
                 await check_token_again(request)
                 if is_given_up.is_set():
@@ -257,6 +260,11 @@ class Submissions:
                 await self._wait_until_confirmed(job, spec)
                 await on_thread(self._mending.finish, job, missing, ticket, CONFIRM_WITHIN_S)
             return job
+        except OSError as error:
+            if error.errno in NO_ROOM and not isinstance(error, BeyondShare):
+                await on_thread(self._clean_up, folder, share)
+                await on_thread(self._check_could_take, COPIES_OF_UPLOAD * size)
+            raise
         finally:
             self._under_way[caller.user] -= 1
             self._threads.submit(self._clean_up, folder, share)
@@ -289,6 +297,30 @@ class Submissions:
             self._process.disk.delete(folder)
         finally:
             share.release()
+
+    def _prepare_with_room(self, caller: Caller, upload: Upload, folder: str) -> Spec:
+        """The trash must not give way for one file or copy after another, if the last cannot fit."""
+        states = [*upload.parts.get("state", ()), *upload.parts.get("bra", ())]
+        self._check_has_room_for_copies(state_bytes := sum(path.stat().st_size for path in states))
+        spec = self._prepare_in_turn(caller, upload, folder)
+        size_bytes = sum(map(size_of, set(spec.inputs.contents()).difference(spec.kept_contents())))
+        if not spec.repeat_of and size_bytes > state_bytes + PROBE_BYTES:
+            self._check_has_room_for_copies(size_bytes)
+        return spec
+
+    def _check_has_room_for_copies(self, size_bytes: int) -> None:
+        """One is made on this disk, and so are the others if all machines share it."""
+        process, copy_count = self._process, 1
+        if size_bytes and process.disk.trash.shared_size_bytes():
+            with suppress(OSError):
+                folders = [each.data_dir for each in process.config.machines]
+                if len(folders) > 1 and all(share_their_room(process.disk_root, each) for each in folders):
+                    copy_count = process.config.copy_count
+            self._check_could_take(copy_count * size_bytes)
+
+    def _check_could_take(self, size_bytes: int) -> None:
+        if not self._process.file_system.could_take(lambda: size_bytes):
+            raise BeyondShare(errno.EDQUOT, "not even an empty trash would leave room for it and its copies")
 
     def _prepare_in_turn(self, caller: Caller, upload: Upload, folder: str) -> Spec:
         """Even decoding the settings waits for the turn: they can take ten times their size in memory."""

@@ -13,7 +13,7 @@ from multipart import MultipartError, MultipartSegment, PushMultipartParser, par
 from starlette.requests import Request
 
 from bondchain.errors import BadInput
-from bondchain.runtime.disk_room import NO_ROOM, room_of
+from bondchain.runtime.disk_room import room_of
 from bondchain.runtime.meant_file import changed_by_the_disk
 from bondchain.runtime.trash import Trash
 from bondchain.schemas.refusals import Busy, TooLarge
@@ -104,12 +104,6 @@ class DiskShare:
         if held_bytes + more_bytes > allowed_bytes:
             raise Busy("your other submissions under way take all the disk space that you may use")
 
-    def check_trash_could_help(self, declared_bytes: int) -> None:
-        """After a refused write. Under a quota, nothing else shows how much room there is."""
-        rest_bytes = declared_bytes - self._held.get(self.folder, 0)
-        if rest_bytes > (trash_bytes := self._trash.shared_size_bytes()) > 0:
-            raise BeyondShare(errno.EDQUOT, f"even the {trash_bytes} bytes of the trash would not make room")
-
     def take(self, more_bytes: int) -> None:
         self.check_room(more_bytes)
         self._trash.make_room(more_bytes)
@@ -154,9 +148,4 @@ async def receive(request: Request, share: DiskShare, most_bytes: float) -> Uplo
                 await asyncio.to_thread(write, chunk)
     except MultipartError as error:
         raise BadInput(f"the form is malformed or cut short: {error}.") from None
-    except OSError as error:
-        if error.errno in NO_ROOM and not isinstance(error, BeyondShare):
-            declared_bytes = int(request.headers.get("content-length", 0))
-            await asyncio.to_thread(share.check_trash_could_help, declared_bytes)
-        raise
     return upload

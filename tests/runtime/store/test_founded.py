@@ -27,6 +27,13 @@ def test_the_first_job_sets_it_and_a_blank_store_does_not_clear_it(config):
     assert restarted.is_set()
 
 
+def test_it_has_the_last_job_so_that_a_copy_of_a_running_store_lacks_it(config):
+    flag = founded.FoundedFlag(config)
+    for job in range(1, 6):
+        flag.note(job)
+    assert founded.FoundedFlag(config).last_job() == 5
+
+
 @pytest.mark.parametrize("label", [b"", b"kept".ljust(40)])
 def test_no_flipped_bit_clears_it_in_the_file_of_any_release(config, label):
     flag = founded.FoundedFlag(config)
@@ -49,7 +56,7 @@ def test_a_flag_that_cannot_be_kept_is_only_logged(config, caplog):
 @pytest.mark.parametrize("step", ["read", "raise_to"])
 def test_a_hung_disk_holds_nobody_up_and_is_used_again_when_it_is_back(config, monkeypatch, caplog, step):
     flag, is_back, do = founded.FoundedFlag(config), threading.Event(), getattr(Counter, step)
-    monkeypatch.setattr(Counter, step, lambda *arguments: is_back.wait() and do(*arguments))
+    monkeypatch.setattr(Counter, step, lambda *args, **named: is_back.wait() and do(*args, **named))
     monkeypatch.setattr(founded, "HUNG_AFTER_S", 0.05)
     with ThreadPoolExecutor(1) as leader:
         try:

@@ -10,7 +10,7 @@ from tests.simulation.files.test_absent_disks import command
 from tests.simulation.files.test_adoption import JOBS, Swaps, swaps
 from tests.simulation.files.test_notice import leave_for_good
 from tests.simulation.files.test_restored_store import ledger_of, put_in_place, without_adoption
-from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.people import Researcher, prune
 from tests.simulation.harness.scripted import scene
 from tests.simulation.test_saving import switch_off, switch_on
 
@@ -176,3 +176,31 @@ def test_a_newer_stores_result_that_is_in_sight_does_not_depend_on_the_trash(job
         assert not any(machine.volume.trash for machine in told.cluster.machines.values())
         told.put_back(newer)
         assert not told.missing()
+
+
+@pytest.mark.parametrize("job", ["a plain run", "a series", "a ladder", "a list"])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_newer_stores_result_that_turns_up_later_does_not_depend_on_the_trash(job, is_restored):
+    with swaps(job, keep_state=job != "a list") as told:
+        cluster = told.cluster
+        told.save_more(1)
+        told.suspend()
+        backup, old_disk = told.back_up(), cluster.machines["m0"].volume.image()
+        told.finish()
+        files = {name for saved in told.ledger.saved.values() for name in saved.copies}
+        circuit = [name for name in old_disk if "/input/" in name]
+        told.put_back(backup, is_restored, away=cluster.machines)
+        cluster.machines["m0"].volume.restore(old_disk)
+        switch_on(cluster, ["m0"])
+        told.delete()
+        cluster.world.run_for(10)
+        if is_restored:
+            cluster.crash(cluster.leader(), 1.0)
+        switch_on(cluster, ["m1", "m2"])
+        cluster.world.run_for(30)
+        assert all(map(cluster.files, files))
+        assert circuit and all(map(cluster.machines["m0"].volume.holds, circuit))
+        assert not any(machine.volume.trash for machine in cluster.machines.values())
+        prune(cluster, strays=True)
+        cluster.world.run_for(30)
+        assert not holders(cluster, "r1")

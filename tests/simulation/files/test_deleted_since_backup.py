@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.protocol.cluster.losses import missing_inputs, missing_readings_of_backup
+from bondchain.protocol.files import FORMATTED
 from bondchain.protocol.leader.commands import Declare
 from bondchain.schemas.refusals import NotLeader
 from bondchain.service.mending import Mending
@@ -39,6 +40,26 @@ def told():
         told.finish()
         restore(told)
         yield told
+
+
+def test_disks_that_are_drained_and_replaced_do_not_count_as_one_for_a_job_that_has_left_the_trash():
+    with scene(machine_count=3) as cluster:
+        (told := Swaps(cluster)).submit("a plain run")
+        told.finish()
+        backup = told.back_up()
+        told.delete()
+        told.settle()
+        for machine in cluster.machines.values():
+            machine.volume.trash.clear()
+        told.put_back(backup)
+        for name in "m1", "m2":
+            volume = cluster.machines[name].volume
+            formatted = {file: each for file, each in volume.image().items() if file.startswith(FORMATTED)}
+            switch_off(cluster, [name])
+            volume.restore(formatted)
+            switch_on(cluster, [name])
+            cluster.world.run_for(20)
+        assert cluster.leader().core.roster.machines.apart(["m1", "m2"]) == ["m1", "m2"]
 
 
 def holders_of_readings(told):

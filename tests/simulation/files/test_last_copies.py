@@ -336,17 +336,57 @@ def test_status_counts_only_the_copies_of_a_checkpoint_that_can_be_believed():
         assert cluster.status().saved_on_machines == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rescued copy is ever dropped")
-def test_the_coordinator_gets_its_reserve_back_once_the_machines_have_returned():
+def stop_all_workers(cluster):
+    """Returns the shards that then fill the coordinator's disk."""
+    files, volume = last_copies_on_m1_and_m2(cluster), cluster.machines["m0"].volume
+    newest = [file for file in files if file in files_of(cluster.saved.manifests[:1])]
+    cluster.only_keep_files("n0")
+    volume.free_bytes = sum(map(size_of, newest))
+    cluster.world.run_for(3)
+    were_let_go = give_notice(cluster, ["m1", "m2"], notice_s=30)
+    cluster.until(lambda: len(were_let_go) == 2)
+    assert newest and all(map(volume.holds, newest))
+    return newest
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_the_coordinator_gets_its_reserve_back_once_the_machines_have_returned(has_new_leader):
     with scene(machine_count=3) as cluster:
-        files, volume = last_copies_on_m1_and_m2(cluster), cluster.machines["m0"].volume
-        newest = [file for file in files if file in files_of(cluster.saved.manifests[:1])]
-        cluster.only_keep_files("n0")
-        volume.free_bytes = sum(map(size_of, newest))
-        cluster.world.run_for(3)
-        give_notice(cluster, ["m1", "m2"])
-        cluster.world.run_for(60)
-        switch_off(cluster, ["m1", "m2"])
+        shards = stop_all_workers(cluster)
+        if has_new_leader:
+            cluster.crash(cluster.leader(), 1.0)
         switch_on(cluster, ["m1", "m2"])
-        cluster.world.run_for(300)
-        assert sum(map(size_of, filter(volume.holds, newest))) <= 0.75 * volume.free_bytes
+        cluster.world.run_for(60)
+        assert all(sound_holders(cluster, file) == ["m1", "m2"] for file in shards)
+        assert all(set(cluster.saved.copies[file]) == {"m1", "m2"} for file in shards)
+
+
+@pytest.mark.parametrize("reason", ["one machine is back", "a copy has rotted", "there is room"])
+def test_a_rescued_copy_stays_while_it_is_needed_or_does_no_harm(reason, unnoticed_rot):
+    with scene(machine_count=3) as cluster:
+        shard = stop_all_workers(cluster)[0]
+        if reason == "a copy has rotted":
+            for name in "m1", "m2":
+                cluster.machines[name].volume.rot(shard)
+        if reason == "there is room":
+            cluster.machines["m0"].volume.free_bytes = 2**40
+            cluster.world.run_for(3)
+        switch_on(cluster, ["m1"] if reason == "one machine is back" else ["m1", "m2"])
+        cluster.world.run_for(60)
+        assert "m0" in sound_holders(cluster, shard)
+
+
+def test_a_copy_that_is_about_to_be_erased_lets_no_machine_go():
+    with scene(machine_count=3) as cluster:
+        shards, volume = stop_all_workers(cluster), cluster.machines["m0"].volume
+        volume.hanging_calls = ("remove",)
+        switch_on(cluster, ["m1", "m2"])
+        cluster.until(lambda: all(len(cluster.saved.copies[file]) == 2 for file in shards))
+        volume.free_bytes = 2**40
+        were_let_go = give_notice(cluster, ["m1", "m2"])
+        cluster.world.run_for(15)
+        assert not were_let_go
+        volume.hanging_calls = ()
+        cluster.until(lambda: len(were_let_go) == 2)
+        cluster.world.run_for(15)
+        assert all(map(volume.holds, shards))

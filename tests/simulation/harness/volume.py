@@ -241,6 +241,9 @@ class Mount:
     def free_bytes(self):
         return self._volume.free_bytes
 
+    def could_take(self, measure):
+        return True
+
     def is_nearly_full(self):
         return self._volume.is_short_of_room
 

@@ -17,6 +17,7 @@
     disks.py         whose a data folder is, and which machines are really one
     unneeded.py      which files are dead, which are leftovers, and which are strays
     leftovers.py     what work a leftover holds, and how that compares with what its run has saved
+    tombstones.py    whether a disk shows that another store has got further with a deleted job
     strays.py        the runs on the disks that the store does not know
     evacuation.py    copying all files of one disk elsewhere, last copies first
     receivers.py     which machine is asked for such a copy, and when another is

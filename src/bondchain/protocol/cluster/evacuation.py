@@ -197,7 +197,7 @@ class Evacuation:
         """Bring the file's need up to date, and return the targets on which it is safe."""
         machines = self._roster.machines
         self._unseen.discard(file)
-        listers = [each for each in candidates if file in machines[each].files]
+        listers = [each for each in candidates if machines[each].keeps(file)]
         safe: list[str] = []
         for each in listers:
             if (
@@ -253,7 +253,7 @@ class Evacuation:
         """The file stays under way until its need changes, for as long as a transfer can meet that."""
         machines, file = self._roster.machines, need.file
         safe = self._assess(file, self._targets)
-        listers = [each for each in self._targets if file in machines[each].files]
+        listers = [each for each in self._targets if machines[each].keeps(file)]
         if self.needs.get(file) != need:
             self.rescued_bytes += need.size_bytes if listers and not need.listed_count else 0
             if len(safe) > need.safe_count or len(listers) > need.listed_count:

@@ -150,6 +150,17 @@ def search_rest_s(ledger: Ledger) -> float:
     return max(1.0, len(ledger.saved) / SEARCHED_RUNS_PER_S)
 
 
+def lacks_more_than_was_erased(roster: Roster, ledger: Ledger, machine: str) -> bool:
+    """As `lacks_a_missing_file`, but for the files in `count_erased_since_backup`."""
+    machines = roster.machines
+    missing_count = sum(
+        machine in holders and not machines.places(name)
+        for saved in ledger.saved.values()
+        for name, holders in saved.copies.items()
+    )
+    return missing_count > count_erased_since_backup(roster, ledger, machine)
+
+
 def lacks_a_missing_file(roster: Roster, ledger: Ledger, machine: str, but_for_noted: bool = False) -> bool:
     """Is there a file that the machine should have, and that can be had nowhere?
 

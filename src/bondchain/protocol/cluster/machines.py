@@ -56,6 +56,7 @@ class KnownMachine(Struct):
     doubted: set[str] = set()  # Files that it is to read and list anew: see `Replicator.check`.
     runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
+    surplus: dict[str, bool] = {}  # Files that it is to lose, and whether it may yet: see leader/surplus.py.
     to_take_back: set[str] = set()  # What the ledger wants from its trash. Its list waits for that.
     stuck_in_trash: set[str] = set()  # What it has failed to take back. Its list does not wait.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
@@ -91,7 +92,11 @@ class KnownMachine(Struct):
 
     def is_erasing(self, file: str) -> bool:
         dead = self.dead_folders.get(run := run_of(file))
-        return dead is not None and not {run, folder_of(file), file}.isdisjoint(dead)
+        is_dead = dead is not None and not {run, folder_of(file), file}.isdisjoint(dead)
+        return is_dead or file in self.surplus
+
+    def keeps(self, file: str) -> bool:
+        return file in self.files and file not in self.surplus
 
     def may_share_folder_with(self, other: "KnownMachine") -> bool:
         """Folders with a mark in common are taken for one, until fresh marks show that they are two."""
@@ -359,7 +364,7 @@ class Machines(dict[str, KnownMachine]):
                 self._forget_lister(key, machine.keeper.machine)
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
-        machine.to_take_back = set()
+        machine.to_take_back, machine.surplus = set(), {}
         machine.last_arrivals.clear()
         self._in_doubt = None
         self.files_version += 1

@@ -14,6 +14,8 @@ from collections.abc import Callable, Mapping
 from functools import cache, partial
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from bondchain.protocol.cluster.giving_up import follow_inputs, give_up, take_back, worth_taking_back
 from bondchain.protocol.cluster.losses import is_believed_to_have, is_lost, written_off_holders
 from bondchain.protocol.cluster.machines import FileCopy
@@ -52,6 +54,8 @@ class Review:
         is_urgent = is_unfinished and not self._roster.is_term_young
         repaired, missing = self._copy_again(is_urgent, originals or {})
         self._note_repairs(repaired)
+        if draft.run.phase == "done" and draft.saved.given_up.batches and draft.has_all_readings:
+            draft.save(given_up=replace(draft.saved.given_up, batches=()))  # Nothing would ever replace them.
         if lost := self._judge(missing):
             give_up(draft, lost)
         elif draft.saved.given_up.has_work or draft.saved.given_up.inputs:

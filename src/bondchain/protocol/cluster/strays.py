@@ -38,5 +38,5 @@ class Strays:
         return (
             f"the disks hold {count:,} stray {'run' if count == 1 else 'runs'} that this store does not know "
             f"({named}{', ...' * (count > MOST_NAMED)}). If the store is a backup, the newer one can still "
-            "be put back. Otherwise an operator may erase them with `bondchain store prune --strays`"
+            "be put back. Otherwise an operator may prune them with `bondchain store prune --strays`"
         )

@@ -11,6 +11,7 @@
     departures.py   moving the files of machines that have been given notice
     upkeep.py       saving what is submitted, and repairing what is saved
     safekeeping.py  repairing leftovers, strays and what is given up
+    surplus.py      freeing a nearly full disk of the states that enough others have
     tidying.py      what each machine is told to erase, and when
     adoption.py     saving the leftovers that bring a run further on
     adopted_shots.py  setting apart the shots that such leftovers leave out

@@ -3,6 +3,7 @@
 A *stand-in* is a folder without the store's mark, on a machine that lacks files which can be had nowhere. It
 may be only the mount point of a disk that is late, and that disk will hide whatever is saved there meanwhile.
 So no file may be on stand-ins alone, until the missing files are back or the operator has given them up.
+Files that were erased since a backup never come back, and make no stand-in of a folder that was formatted.
 
 A late disk need not leave any file missing, but its mount point is not formatted (cluster/disks.py). Such a
 folder may just as well be a new disk, so it holds nothing up: only while a formatted folder can take a copy
@@ -12,8 +13,10 @@ The ledger notes a mark of each machine's formatted folder. After a start, token
 (runtime/revocations.py), so one takes the place of another only once that wait is over.
 """
 
+from collections.abc import Callable
+
 from bondchain.protocol.cluster.disks import unformatted_machines, why_foreign, why_standing_in
-from bondchain.protocol.cluster.losses import lacks_a_missing_file, search_rest_s
+from bondchain.protocol.cluster.losses import lacks_a_missing_file, lacks_more_than_was_erased, search_rest_s
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Elected
 from bondchain.protocol.files import is_sound
@@ -30,7 +33,7 @@ class DiskWatch:
         self._roster, self._ledger, self._clock = roster, elected.ledger, roster.clock
         self._founded_by, self._last_job_to_skip = elected.founded_by, elected.last_job_to_skip
         # By machine and kind: when the last search was, and its answer.
-        self._searches: dict[tuple[str, bool], tuple[float, bool]] = {}
+        self._searches: dict[tuple[str, Callable[[str], bool]], tuple[float, bool]] = {}
         roster.machines.store_id = elected.ledger.store_id or elected.fresh_id
         self.note_declarations()
 
@@ -45,11 +48,11 @@ class DiskWatch:
         for name, machine in self._roster.machines.items():
             is_blank = machine.is_listed and machine.is_complete and not (machine.stores or machine.stranger)
             may_be_late = is_blank and self._ledger.copy_counts[name] > 0
-            machine.is_stand_in = may_be_late and self._lacks_a_missing_file(name)
+            machine.is_stand_in = may_be_late and self._search(name, self._awaits_its_disk)
             if not may_be_late:
-                self._searches.pop((name, False), None)
+                self._searches.pop((name, self._awaits_its_disk), None)
             if name not in self._roster.declared.written_off:
-                self._searches.pop((name, True), None)
+                self._searches.pop((name, self._lacks_an_unnoted_file), None)
         self._find_mount_points()
 
     def _find_mount_points(self) -> None:
@@ -142,7 +145,7 @@ class DiskWatch:
         still = (
             name
             for name in cluster.written_off
-            if not is_listed(name) or self._lacks_a_missing_file(name, but_for_noted=True)
+            if not is_listed(name) or self._search(name, self._lacks_an_unnoted_file)
         )
         written_off = tuple(dict.fromkeys([*still, *back]))
         if not back and written_off == cluster.written_off:
@@ -158,9 +161,17 @@ class DiskWatch:
                     del drain_ids[name]  # If that disk turns up later, it tells of the drain again.
         return self._ledger.cluster_with(machines=machines, written_off=written_off, drain_ids=drain_ids)
 
-    def _lacks_a_missing_file(self, machine: str, but_for_noted: bool = False) -> bool:
-        """As it was a moment ago."""
-        now_s, search = self._clock.now_s, (machine, but_for_noted)
+    def _awaits_its_disk(self, machine: str) -> bool:
+        about = self._roster, self._ledger, machine
+        is_a_disk = self._roster.machines[machine].is_vouched_for
+        return lacks_a_missing_file(*about) and (not is_a_disk or lacks_more_than_was_erased(*about))
+
+    def _lacks_an_unnoted_file(self, machine: str) -> bool:
+        return lacks_a_missing_file(self._roster, self._ledger, machine, but_for_noted=True)
+
+    def _search(self, machine: str, question: Callable[[str], bool]) -> bool:
+        """Its answer as it was a moment ago."""
+        now_s, search = self._clock.now_s, (machine, question)
         if search not in self._searches or now_s - self._searches[search][0] >= search_rest_s(self._ledger):
-            self._searches[search] = now_s, lacks_a_missing_file(self._roster, self._ledger, *search)
+            self._searches[search] = now_s, question(machine)
         return self._searches[search][1]

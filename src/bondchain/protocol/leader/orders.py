@@ -143,7 +143,9 @@ class Dispatcher:
         if machine.is_foreign:
             return FileOrders(machine.keeper_epoch, machine.inventory_serial)
         to_fetch = transfers_to_send(transfers, self._roster.clock.now_s)
-        to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
+        surplus = (file for file, may_go in machine.surplus.items() if may_go)
+        dead = chain.from_iterable(machine.dead_folders.values())
+        to_delete = tuple(islice(chain(dead, surplus), TRANSFERS_PER_ORDER))
         scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
         marks = marks_to_write(node.machine, machine, self._ledger)
         return FileOrders(

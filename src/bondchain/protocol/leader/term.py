@@ -23,6 +23,7 @@
         ├── Drains, Departures            the files of machines that are drained, or have been given notice
         ├── Upkeep ── Replicator          two copies of all that is submitted or saved
         ├── Safekeeping                   two copies of what is kept although the ledger does not need it
+        ├── Surplus                       further copies of states, on disks that are nearly full
         ├── ActiveRuns ── Scheduler       which nodes each run may use
         │             └── RunController   one for each run that has nodes
         ├── JobController                 one for each job with several members that is under way
@@ -68,6 +69,7 @@ from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.point_programs import points_without_program
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.safekeeping import Safekeeping
+from bondchain.protocol.leader.surplus import Surplus
 from bondchain.protocol.leader.tidying import Tidier
 from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
@@ -110,6 +112,7 @@ class Term:
         self.drains = Drains(roster, self.ledger, self.name)
         self.departures = Departures(roster, self.ledger)
         self._safekeeping = Safekeeping(roster, self.ledger, self.tidier)
+        self._surplus = Surplus(roster, self.ledger)
         for job in self.ledger.unfinished_jobs():
             with self._containment.guard(job):
                 self._note_changes(run.id for run in self.ledger.runs_in(job))
@@ -152,8 +155,9 @@ class Term:
             with self._containment.tolerate("the tidying of folders"):
                 self.tidier.look_at(name)
         with self._containment.tolerate("the sweep of leftovers"):
-            if ask := self.tidier.sweep(self.controllers):
-                self.asks.append(ask)
+            self.asks += filter(None, [self.tidier.spare(), self.tidier.sweep(self.controllers)])
+        with self._containment.tolerate("the surplus copies"):
+            self.asks += filter(None, [self._surplus.tick()])
 
     def committed(self) -> None:
         """Only now do the changes take effect, and do people get their answers."""
@@ -288,7 +292,7 @@ class Term:
                         self._clock.wall_s,
                         is_answering,
                         tag,
-                        self.tidier.is_further_elsewhere,
+                        self.tidier.tombstone_of,
                     )
                 if checked(own) and ask.ticket:
                     self.call_order.check_is_not_overtaken(ask.command, ask.ticket, ledger)
@@ -437,7 +441,8 @@ class Term:
         for replicator in replicators:
             for (machine, _), transfer in replicator.transfers.items():
                 transfers[machine].append(transfer)
-        for machine, transfer in [*further_copies, *self.drains.transfers(), *self._safekeeping.transfers()]:
+        chores = *self.drains.transfers(), *self._safekeeping.transfers(), *self._surplus.transfers()
+        for machine, transfer in [*further_copies, *chores]:
             transfers[machine].append(transfer)
         return transfers
 

@@ -15,8 +15,9 @@ the other store could adopt (cluster/leftovers.py). Even then it stays until
 
 If there is a sign of a newer store, what has made up for it is *spared*: that too can go only as a leftover.
 
-Strays go only at `store prune --strays`. A deleted job's files become strays if the disks show just then that
-another store has got further with it: its owner has not seen that work, and a full disk keeps no trash.
+Strays go only at `store prune --strays`. A deleted job's files become strays if a disk shows, then or later
+(cluster/tombstones.py), that another store has got further with it: its owner has not seen that work, and a
+full disk keeps no trash.
 
 What an operator prunes goes to the trash too. It comes back under any store that has the job, and does not
 remember the term that pruned it. This one still needs what its jobs may adopt.
@@ -40,9 +41,10 @@ from bondchain.protocol.cluster.leftovers import (
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.thinning import Thinning
+from bondchain.protocol.cluster.tombstones import PLAIN, shows_another_store, tombstone_of
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
-from bondchain.protocol.leader.commands import Ask, Paths, Prune
+from bondchain.protocol.leader.commands import Ask, Paths, Prune, Spare
 from bondchain.protocol.ledger import Ledger, Run, Saved, files_of
 from bondchain.protocol.names import job_of, tag_of
 from bondchain.protocol.restoration import SignsOfNewerStore
@@ -78,6 +80,8 @@ class Tidier:
         self._seen_whole: set[str] = set()  # The runs whose stand-in has been on the disks.
         self._spared: set[str] = set()  # The folders of the stand-ins that this term has chosen.
         self._spared_for_another: set[str] = set()  # Those of them that stand for a newer store's work.
+        self._to_spare: set[str] = set()  # Deleted jobs. None of their files goes meanwhile.
+        self._is_sparing = False
         self.signs = SignsOfNewerStore(ledger)
         roster.strays, roster.machines.pruned = Strays(), set()
         roster.machines.wants_from_trash = ledger.wants_from_trash
@@ -105,9 +109,13 @@ class Tidier:
         if machine.is_complete and self._checked_epochs.get(name) != machine.keeper_epoch:
             self._checked_epochs[name] = machine.keeper_epoch  # A new list does not tell of what is gone.
             machine.runs_to_tidy |= dict.fromkeys([*kept.leftovers, *kept.strays])
+        for run in () if machine.guest else machine.runs_to_tidy:
+            tombstone = self._ledger.gone.get(job_of(run))
+            if tombstone and shows_another_store(tombstone, machine.files.of_run(run)):
+                self._to_spare.add(job_of(run))
         for run in reversed([*machine.runs_to_tidy]):
             del machine.runs_to_tidy[run]
-            files = machine.files.of_run(run)
+            files = () if job_of(run) in self._to_spare else machine.files.of_run(run)
             found = find_unneeded(self._ledger, self._roster.tag, run, files, name, self._spared)
             _put(kept.leftovers, run, found.leftovers)
             _put(kept.strays, run, found.strays)
@@ -192,11 +200,31 @@ class Tidier:
                 files.update(each for each in listed if each in paths or folder_of(each) in paths)
         return files
 
-    def is_further_elsewhere(self, job: str) -> bool:
+    def tombstone_of(self, job: str) -> bytes | None:
+        """None if the files of this job, which is being deleted, are to stay."""
+        ledger, tag = self._ledger, self._roster.tag
+        if job not in ledger.runs or tag_of(job) == tag:
+            return PLAIN
+        return None if self._is_further_elsewhere(job) else tombstone_of(ledger, job, tag, self.signs)
+
+    def spare(self) -> Ask | None:
+        """The command for the deleted jobs with which a disk has since shown another store to be further."""
+        if self._is_sparing or not (jobs := tuple(sorted(self._to_spare))):
+            return None
+
+        def hear_answer(answer: str | Exception) -> None:
+            self._is_sparing = False
+            if not isinstance(answer, Exception):
+                self._to_spare.difference_update(jobs)
+                for machine in self._roster.machines.values():  # Only a new list tells what a trash has.
+                    self._roster.machines.dismiss_keeper(machine)
+
+        self._is_sparing = True
+        return Ask(Spare(jobs), hear_answer)
+
+    def _is_further_elsewhere(self, job: str) -> bool:
         """Is it plain that another store has got further with this job? In doubt, the trash suffices."""
         ledger = self._ledger
-        if job not in ledger.runs or tag_of(job) == self._roster.tag:
-            return False
         if any(map(_rests_on_another_store, ledger.runs_in(job))):
             return True
 

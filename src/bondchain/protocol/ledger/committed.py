@@ -84,7 +84,7 @@ class Ledger(Struct):
     # See migration.py. The key lies among the runs' because releases 0.1 and 0.2 pass over any other.
     VERSION_KEY = "ledger/saved/version"
     CLUSTER_KEY, STORE_KEY, PRUNED_KEY = "ledger/cluster", "ledger/store", "ledger/pruned"
-    PRUNERS_KEY = "ledger/pruners"
+    PRUNERS_KEY, SPARED = "ledger/pruners", b"spared"
     PROGRESS_KEY, RECENT_TERMS_KEY, OLD_TERMS_PREFIX = "ledger/progress", "ledger/lineage", "ledger/terms/"
 
     cluster: Cluster = Cluster()
@@ -97,7 +97,8 @@ class Ledger(Struct):
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
     store_id: str = ""  # Empty until the first leader has given it one.
     full_ids: dict[str, str] = {}  # Of the jobs, by short id.
-    gone: dict[str, bytes] = {}  # The tombstones, by job. Only their keys count.
+    gone: dict[str, bytes] = {}  # The tombstones, by job: see cluster/tombstones.py.
+    spared: set[str] = set()  # The deleted jobs that have `SPARED` in place of one.
     progress: tuple[str, int] = ("", 0)  # The term that last counted, and its count.
     recent_terms: dict[str, int] = {}  # The count at which each of the last terms ended,
     old_terms: dict[str, int] = {}  # and the same for all terms before those.
@@ -110,9 +111,9 @@ class Ledger(Struct):
         return bool(self.cluster.last_run or self.notes or self.cluster.machines)
 
     def wants_from_trash(self, label: str) -> bool:
-        """All files of its jobs, but for those that this very store has pruned. See `trash_label`."""
+        """All files of its jobs and of spared ones, but for those that it has pruned. See `trash_label`."""
         job, _, pruner = label.partition(".")
-        return job in self.runs and pruner not in self.pruners
+        return (job in self.runs or job in self.spared) and pruner not in self.pruners
 
     @property
     def commit_counts(self) -> dict[str, int]:
@@ -253,6 +254,9 @@ class Ledger(Struct):
                     self.recent_terms = msgspec.msgpack.decode(value, type=RecentTerms).terms if value else {}
                 case ["ledger", "terms", _], bytes(raw):
                     self.old_terms |= msgspec.msgpack.decode(raw, type=dict[str, int])
+                case ["ledger", "gone", job], self.SPARED:
+                    self.gone.pop(job, None)
+                    self.spared.add(job)
                 case ["ledger", "gone", job], bytes(raw):
                     self.gone[job] = raw
                 case ["ledger", "gone", job], None:

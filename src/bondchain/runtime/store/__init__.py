@@ -12,6 +12,7 @@
     restored.py   what a restore changes in a backup's keys
     tokens.py     revoking all tokens of a store that has gone back in time
     folder.py     a coordinator's folder, and moving the store in it aside
+    raw_keys.py   which jobs a store has, if it cannot be read for want of room
     cache.py      each coordinator's own copy of the ledger
 
 It may import net/, and whatever runtime/ may.

@@ -2,8 +2,8 @@
 
 While the store and all data folders are away, only this shows that the cluster is not new. So its file is
 neither with the store nor in a data folder. It lies beside the keys, without which no coordinator starts, or
-in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes. It is the store's last job as of the
-coordinator's last start, or the first job after that. So it shows where a restored store's jobs begin.
+in the folder `BONDCHAIN_NOTES`. Any number in it but 0 means yes. It is the last job that the coordinator has
+seen. So it shows that a store has been put back, and where that store's new jobs must begin.
 """
 
 import logging
@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 FILE_NAME = "last-job"
 HUNG_AFTER_S = 10.0
-WRITES_PER_START = 2  # The second shows that the store has gone on to take a job.
+SYNCS_PER_START = 2  # The second shows that the store has gone on. No later job waits for a disk.
 
 T = TypeVar("T")
 
@@ -61,7 +61,7 @@ class FoundedFlag:
     def __init__(self, config: Config) -> None:
         self.path = flag_path(config)
         self._counter, self._disk = Counter(self.path), NotesDisk(self.path)
-        self._written: set[int] = set()
+        self._noted_job = self._write_count = 0
 
     def is_set(self) -> bool:
         return self.last_job() > 0
@@ -75,9 +75,10 @@ class FoundedFlag:
 
     def note(self, last_job: int) -> None:
         """Set the flag if the store has had a job. Call it before anybody is told of that job."""
-        if last_job and last_job not in self._written and len(self._written) < WRITES_PER_START:
+        if last_job > self._noted_job:
+            is_synced = self._write_count < SYNCS_PER_START
             try:
-                self._disk.in_time(lambda: self._counter.raise_to(last_job))
-                self._written.add(last_job)
+                self._disk.in_time(lambda: self._counter.raise_to(last_job, is_synced=is_synced))
+                self._noted_job, self._write_count = last_job, self._write_count + 1
             except OSError as error:
                 self._disk.warn(error)
