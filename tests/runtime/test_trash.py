@@ -239,15 +239,21 @@ def test_a_file_that_can_never_fit_into_a_quota_erases_nothing(disk, quota, kind
     assert len(disk.trash.jobs()) == 4 and not disk.scan(())
 
 
+def test_a_shard_whose_second_copy_can_never_fit_into_the_same_quota_erases_nothing(disk, quota, tmp_path):
+    disk._system.folders_of_copies = lambda: [tmp_path, tmp_path / "other"]
+    with pytest.raises(OSError, match="quota"):
+        write(disk, "r5/checkpoint-1", bytes(5 * MIB))
+    assert len(disk.trash.jobs()) == 4 and write(disk, "r5/checkpoint-1", bytes(4 * MIB))
+
+
 @pytest.mark.parametrize(
     ("machine_count", "size_mib", "could_fit"), [(1, 8, True), (1, 10, False), (2, 4, True), (2, 5, False)]
 )
 def test_an_upload_whose_copies_can_never_fit_into_a_quota_is_refused_at_once(
     disk, quota, tmp_path, machine_count, size_mib, could_fit
 ):
-    machines = [SimpleNamespace(data_dir=tmp_path)] * machine_count
-    process = SimpleNamespace(disk=disk, disk_root=tmp_path, file_system=disk._system)
-    process.config = SimpleNamespace(machines=machines, copy_count=machine_count)
+    disk._system.folders_of_copies = lambda: [tmp_path, tmp_path / "other"] * (machine_count - 1)
+    process = SimpleNamespace(disk=disk, file_system=disk._system)
     (submissions := Submissions.__new__(Submissions))._process = process
     with nullcontext() if could_fit else pytest.raises(BeyondShare):
         submissions._check_has_room_for_copies(size_mib * MIB)

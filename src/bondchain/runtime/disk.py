@@ -12,7 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import IO, Any, TypeVar, cast
 
@@ -111,7 +111,7 @@ class NewFile(TimedFile):
     def __init__(self, raw: io.RawIOBase, timer: HangTimer, trash: Trash) -> None:
         super().__init__(raw, timer)
         self._trash, self._unchecked_bytes = trash, 0
-        self.whole_bytes: Callable[[], int] = int  # How large it will be. Asking may take as long as writing.
+        self.whole_bytes: Callable[[], int] = int  # With its copies on this disk. Asking may take long.
 
     def write(self, data: Any, /) -> int:
         self._unchecked_bytes += (size_bytes := memoryview(data).nbytes)
@@ -155,6 +155,7 @@ class FileSystem:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.trash = Trash(root)
+        self.folders_of_copies: Callable[[], list[Path]] = list  # All data folders, if they share our room.
         self.syncs = SyncTimer()
         self.changes = HangTimer()  # But for `sync_all` and `remove_folder`, whose work has no bound.
         self.reads = ReadTimer(self.changes)
@@ -166,6 +167,12 @@ class FileSystem:
 
     def is_nearly_full(self) -> bool:
         return self.free_bytes() < room_of(self._nearest_folder()).ample_bytes
+
+    def missing_copy_count(self, name: str = "") -> int:
+        """How many more copies of a saved file take room here. One that has no name yet has none so far."""
+        if not (folders := self.folders_of_copies()):
+            return 1
+        return max(1, 2 - sum(os.path.lexists(each / name) for each in folders if name))
 
     def could_take(self, measure: Callable[[], int]) -> bool:
         """False if not even an empty trash would leave room for so many bytes, and would go in vain.
@@ -451,7 +458,13 @@ class Disk:
         """
         assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
         size = cache(lambda: size_of(expected) if expected else _size_after(fill))
-        return self.with_room(lambda: self._write(folder, suffix, fill, expected, early_names, size), size)
+        is_saved = job_number(run_of(folder)) and folder != f"{run_of(folder)}/work"
+
+        def with_copies() -> int:
+            return size() * (self._system.missing_copy_count(expected) if is_saved else 1)
+
+        write = partial(self._write, folder, suffix, fill, expected, early_names, with_copies)
+        return self.with_room(write, with_copies)
 
     def _write(
         self,

@@ -19,7 +19,7 @@ from bondchain.config.cluster import Config, MachineConfig
 from bondchain.errors import BadInput
 from bondchain.protocol.files import MARKS
 from bondchain.runtime.disk import FileSystem, NewFile
-from bondchain.runtime.disk_room import room_of
+from bondchain.runtime.disk_room import room_of, share_their_room
 
 # etcd takes 64 MB for each new file of its log, and holds the older ones for half a minute more.
 HEADROOM_BYTES = 256 * 2**20
@@ -33,7 +33,17 @@ def file_system_of(config: Config, machine: MachineConfig) -> FileSystem:
     else:
         system = FileSystem(machine.data_dir)
     system.trash.other_data_folders = partial(_data_folders, config)
+    system.folders_of_copies = partial(_folders_that_share_room, config, machine.data_dir)
     return system
+
+
+def _folders_that_share_room(config: Config, own: Path) -> list[Path]:
+    """Empty unless a file's second copy must go to this disk too. Two hosts may have one path."""
+    with suppress(OSError):
+        folders = [each.resolve() for each in dict.fromkeys(_data_folders(config))]
+        if len(set(folders)) == len(folders) > 1 and all(share_their_room(own, each) for each in folders):
+            return folders
+    return []
 
 
 def _data_folders(config: Config) -> Iterator[Path]:

@@ -32,7 +32,7 @@ from bondchain.readout.request import MAX_TEXT
 from bondchain.reference.state import StateSurvey
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.disk import PROBE_BYTES
-from bondchain.runtime.disk_room import NO_ROOM, share_their_room
+from bondchain.runtime.disk_room import NO_ROOM
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
 from bondchain.schemas.submission import Submission
@@ -309,14 +309,8 @@ class Submissions:
         return spec
 
     def _check_has_room_for_copies(self, size_bytes: int) -> None:
-        """One is made on this disk, and so are the others if all machines share it."""
-        process, copy_count = self._process, 1
-        if size_bytes and process.disk.trash.shared_size_bytes():
-            with suppress(OSError):
-                folders = [each.data_dir for each in process.config.machines]
-                if len(folders) > 1 and all(share_their_room(process.disk_root, each) for each in folders):
-                    copy_count = process.config.copy_count
-            self._check_could_take(copy_count * size_bytes)
+        if self._process.disk.trash.shared_size_bytes():
+            self._check_could_take(self._process.file_system.missing_copy_count() * size_bytes)
 
     def _check_could_take(self, size_bytes: int) -> None:
         if not self._process.file_system.could_take(lambda: size_bytes):

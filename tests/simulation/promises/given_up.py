@@ -27,7 +27,8 @@ def check_given_up(job, run, before, saved, events):
     require(layers[: len(old_layers)] == old_layers, PROMISE, f"points at {old_layers} became {layers}")
     ranges = {each.batch for each in saved.batches + now.batches}
     for each in before.batches + was.batches:
-        require(each.batch in ranges, PROMISE, f"the batch {each.batch} is forgotten")
+        is_unwanted = each in was.batches and _is_spare_batch(run, each.batch)
+        require(each.batch in ranges or is_unwanted, PROMISE, f"the batch {each.batch} is forgotten")
     for name in set(run.input_names).intersection([*before.copies, *was.inputs]):
         require(name in saved.copies or name in now.inputs, PROMISE, f"{name} is forgotten")
     if {run.phase, job.phase}.isdisjoint(("done", "cancelled")) and not _has_left_an_extension(events):
@@ -49,6 +50,11 @@ def is_spare(job, run_id):
     """Is it a member of a finished job, whose result does not need it?"""
     is_finished = isinstance(job, Job) and job.phase == "done"
     return is_finished and run_id not in map(job.runs.get, job.decision.members)
+
+
+def _is_spare_batch(run, batch):
+    """Is it of a finished run, whose result has none of its shots?"""
+    return run.phase == "done" and set(range(*batch)).isdisjoint(run.spec.outline.wanted_members)
 
 
 def check_removal(ledger, machine, listed):
