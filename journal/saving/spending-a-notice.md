@@ -36,4 +36,4 @@ Those without a result were judged from the code.
 
 - A hand-over [waits for last copies](../bugs/notice/handed-over-sites-crowded-out-last-copies.md), [even if it has begun](../bugs/notice/a-begun-hand-over-crowded-out-last-copies.md), and so may not end in time.
 - Drains and the repair of strays have time, and keep their rare races with nothing called off.
-- Rescued copies stay until their run or checkpoint is deleted. The next stop then need not copy them.
+- Rescued copies stay until their run or checkpoint is deleted. The next stop then need not copy them. [A nearly full disk now loses them](../bugs/disks/rescued-states-kept-the-coordinators-disk-full.md).

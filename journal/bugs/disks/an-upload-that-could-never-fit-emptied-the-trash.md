@@ -8,6 +8,6 @@
 
 **Fix.** If the part of the upload that is yet to come is larger than all the trash, the upload is refused and nothing is erased. That helps no upload which hides its size, or which would fit once but not with its copies, and no shard.
 
-**Test.** `test_an_upload_that_no_erasing_would_fit_into_the_quota_is_refused_for_good` in `tests/runtime/test_trash.py`.
+**Test.** This check and its test have [since been replaced](what-could-never-fit-emptied-the-trash.md).
 
 **Cost.** The trash is counted by the sizes of its files. One of very small files may free more than that, and then has to be removed by hand for such an upload.

@@ -11,4 +11,4 @@ Going only by the changes before the first `done` was not enough: a climb may be
 
 **Test.** `test_a_waiter_does_not_take_an_earlier_extension_for_the_end_of_one_that_is_forgotten` in `tests/simulation/test_changed_jobs.py`, and two cases of `tests/test_client_waiting.py`.
 
-**Cost.** One more field in those events. **Still open:** a job whose first extension an earlier release recorded lacks the field, and its waiter can still be misled by a restore.
+**Cost.** One more field in those events. An extension that an earlier release recorded lacks the field, and [was mended later](an-earlier-releases-extension-misled-a-waiter.md).
