@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from bondchain.protocol.leader.commands import Cancel, Declare
+from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
@@ -15,7 +15,6 @@ from tests.simulation.harm.poison import Poison, Poisoner
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
-from tests.simulation.promises.other_stores import work_of
 from tests.simulation.test_blame import begin
 from tests.simulation.test_stalls import cut_the_workers_apart
 
@@ -110,28 +109,3 @@ def test_a_kept_state_is_computed_again_if_its_replaced_disks_are_declared_gone_
             cluster.world.run_for(4)
             command(cluster, Declare(name, "serving"))
         demand(comes_true(cluster, lambda: cluster.run.attempt > 1, 120), cluster.status().warnings)
-
-
-@open_bug("a new leader sees no sign of the newer store")
-def test_cancelling_under_a_plain_copy_on_full_disks_leaves_the_newer_stores_work():
-    with swaps() as told:
-        cluster = told.cluster
-        told.save_more(1)
-        told.suspend()
-        backup = told.back_up()
-        told.save_more(2)
-        told.suspend()
-        work, newer = work_of(told.ledger), told.put_back(backup, is_restored=False)
-        cluster.world.run_for(10)
-        told.save_more(6)
-        told.suspend()
-        cluster.crash(cluster.leader())
-        cluster.world.run_for(10)
-        told.save_more(3)
-        told.suspend()
-        told.fill_disks_for(10)
-        command(cluster, Cancel(told.id))
-        told.fill_disks_for(10)
-        told.put_back(newer)
-        cluster.world.run_for(20)
-        demand(told.has(work) and not told.missing(), told.missing())

@@ -5,6 +5,9 @@ signs, unless its owner deletes the job. They tell where more care is worth its 
 never been put back shows none.
 """
 
+import math
+from collections.abc import Iterable
+
 import msgspec
 
 from bondchain.protocol.files import CheckpointName, Label, attempt_of, folder_of, run_of
@@ -51,13 +54,22 @@ class SignsOfNewerStore:
     def as_inherited(self, run: str) -> Run | None:
         return self._runs.get(run)
 
+    def named_elsewhere(self, run: Run, leftovers: Iterable[str], own_tag: str) -> dict[str, int]:
+        """For the run's entry. Once it has given those serials itself, a later leader would see no sign."""
+        noted, inherited = dict(run.named_elsewhere or {}), self._runs.get(run.id)
+        for folder in filter(None, map(CheckpointName.parse, leftovers)):
+            if folder.tag != own_tag and folder.serial > (inherited.checkpoint_serial if inherited else 0):
+                noted[folder.tag] = min(folder.serial, noted.get(folder.tag, folder.serial))
+        return noted
+
     def point_to(self, leftover: str) -> bool:
         """Is there a sign that a newer store has named this folder or file?"""
         run = self._runs.get(run_of(leftover))
         if run is None or self.is_from_a_backup(run.id):
             return True
         if folder := CheckpointName.parse(leftover) or CheckpointName.parse(folder_of(leftover)):
-            return folder.serial > run.checkpoint_serial
+            noted_serial = (run.named_elsewhere or {}).get(folder.tag, math.inf)
+            return folder.serial > run.checkpoint_serial or folder.serial >= noted_serial
         attempt, label = attempt_of(leftover) or (0, ""), Label.parse(leftover)
         if label and label.kind == "batch" and run.plan and attempt == (run.plan.attempt, run.plan.tag):
             dealer, stop = self._ledger.runs.get(run.id, run).dealt

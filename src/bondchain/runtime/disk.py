@@ -126,7 +126,7 @@ class NewFile(TimedFile):
         self._trash.make_room(size_bytes)
 
 
-class _Tally(io.RawIOBase):
+class _SizeOnly(io.RawIOBase):
     """A file that keeps nothing but its size."""
 
     def __init__(self) -> None:
@@ -143,10 +143,10 @@ class _Tally(io.RawIOBase):
 
 
 def _size_after(fill: Callable[[IO[bytes]], object]) -> int:
-    tally = _Tally()
+    sink = _SizeOnly()
     with suppress(OSError):  # Then it is at least so large.
-        fill(cast(IO[bytes], tally))
-    return tally.size_bytes
+        fill(cast(IO[bytes], sink))
+    return sink.size_bytes
 
 
 class FileSystem:

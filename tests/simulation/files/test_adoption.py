@@ -547,3 +547,27 @@ def test_a_shelved_store_goes_on_from_a_later_leftover_though_the_serving_one_ha
         told.put_back(shelved, is_restored=False)
         told.cluster.until(lambda: told.has(work) and not told.missing())
         assert told.ledger.saved[told.id].newest_layer > work[told.id, "checkpoint"]
+
+
+def test_cancelling_under_a_plain_copy_on_full_disks_leaves_the_newer_stores_work():
+    with swaps() as told:
+        cluster = told.cluster
+        told.save_more(1)
+        told.suspend()
+        backup = told.back_up()
+        told.save_more(2)
+        told.suspend()
+        work, newer = work_of(told.ledger), told.put_back(backup, is_restored=False)
+        cluster.world.run_for(10)
+        told.save_more(6)
+        told.suspend()
+        cluster.crash(cluster.leader())
+        cluster.world.run_for(10)
+        told.save_more(3)
+        told.suspend()
+        told.fill_disks_for(10)
+        command(cluster, Cancel(told.id))
+        told.fill_disks_for(10)
+        told.put_back(newer)
+        cluster.world.run_for(20)
+        assert told.has(work) and not told.missing()

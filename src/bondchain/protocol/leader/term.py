@@ -404,6 +404,7 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
+            self.tidier.note_signs(draft)
             self.tidier.thinning.thin_out(draft)
             self._adoptions.look_at(draft)
         # One that has taken back a fork has its earlier arithmetic, until its job moves it again.

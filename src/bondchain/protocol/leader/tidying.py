@@ -43,6 +43,7 @@ from bondchain.protocol.cluster.strays import Strays
 from bondchain.protocol.cluster.thinning import Thinning
 from bondchain.protocol.cluster.tombstones import PLAIN, shows_another_store, tombstone_of
 from bondchain.protocol.cluster.unneeded import OVER, find_unneeded
+from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import DAMAGED, UNREADABLE, CheckpointName, folder_of, is_sound, run_of
 from bondchain.protocol.leader.commands import Ask, Paths, Prune, Spare
 from bondchain.protocol.ledger import Ledger, Run, Saved, files_of
@@ -82,6 +83,7 @@ class Tidier:
         self._spared_for_another: set[str] = set()  # Those of them that stand for a newer store's work.
         self._to_spare: set[str] = set()  # Deleted jobs. None of their files goes meanwhile.
         self._is_sparing = False
+        self._unnoted: dict[str, set[str]] = {}  # By run: leftovers that may be signs of another store.
         self.signs = SignsOfNewerStore(ledger)
         roster.strays, roster.machines.pruned = Strays(), set()
         roster.machines.wants_from_trash = ledger.wants_from_trash
@@ -89,6 +91,9 @@ class Tidier:
 
     def note_changes(self, runs: Collection[str]) -> None:
         """These runs have changed in the ledger. A deleted job takes along its members that are strays."""
+        for run in runs:
+            if run not in self._ledger.runs.unpacked:
+                self._unnoted.pop(run, None)
         gone = {run for run in runs if run in self._ledger.gone}
         strays = [run for run in self._roster.strays.holders if job_of(run) in gone] if gone else []
         for machine in self._roster.machines.values():
@@ -119,6 +124,8 @@ class Tidier:
             found = find_unneeded(self._ledger, self._roster.tag, run, files, name, self._spared)
             _put(kept.leftovers, run, found.leftovers)
             _put(kept.strays, run, found.strays)
+            if found.leftovers and not machine.guest and run in self._ledger.runs.unpacked:
+                self._unnoted.setdefault(run, set()).update(found.leftovers)
             if found.strays and not machine.guest:
                 self._roster.strays.add(run, name)
             else:
@@ -129,6 +136,12 @@ class Tidier:
             if last_hopes := set(filter(self._is_last_hope, found.dead)):
                 machine.runs_to_tidy[run] = None  # Until another copy shows up.
             _put(machine.dead_folders, run, tuple(sorted(condemned.union(found.dead) - last_hopes)))
+
+    def note_signs(self, draft: Draft) -> None:
+        if leftovers := self._unnoted.pop(draft.run.id, None):
+            noted = self.signs.named_elsewhere(draft.run, sorted(leftovers), self._roster.tag)
+            if noted != (draft.run.named_elsewhere or {}):
+                draft.update(named_elsewhere=noted)
 
     @property
     def has_seen_all(self) -> bool:
