@@ -6,7 +6,7 @@
 
 **Cause.** The only sign was a serial that the store had not given. By the next term it had.
 
-**Fix.** The term that sees such a checkpoint notes its tag and serial in the run's entry. Disks that stay off until the copy has given those serials and changed its leader still show no sign.
+**Fix.** The term that sees such a checkpoint notes its tag and serial in the run's entry, with the next serial that it gives. A commit of its own was tried first, and only made the simulator's seeds tell other stories. Disks that stay off until the copy has given those serials and changed its leader still show no sign.
 
 **Test.** `test_cancelling_under_a_plain_copy_on_full_disks_leaves_the_newer_stores_work` in `tests/simulation/files/test_adoption.py`.
 

@@ -404,12 +404,13 @@ class Term:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
-            self.tidier.note_signs(draft)
             self.tidier.thinning.thin_out(draft)
             self._adoptions.look_at(draft)
         # One that has taken back a fork has its earlier arithmetic, until its job moves it again.
         if draft.run.phase == "active" and draft.run.arithmetic == run.arithmetic:
             self._runs.decide(draft, workers)
+        if draft.run.checkpoint_serial != run.checkpoint_serial:
+            self.tidier.note_signs(draft)
 
     def _consult_policy(self, job: JobDraft) -> None:
         """Runs that wait for nodes read no points, so their policy is then asked only if it has news."""

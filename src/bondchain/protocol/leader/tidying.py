@@ -138,6 +138,7 @@ class Tidier:
             _put(machine.dead_folders, run, tuple(sorted(condemned.union(found.dead) - last_hopes)))
 
     def note_signs(self, draft: Draft) -> None:
+        """Call it when the run gives a serial, which may be that of another store's leftover."""
         if leftovers := self._unnoted.pop(draft.run.id, None):
             noted = self.signs.named_elsewhere(draft.run, sorted(leftovers), self._roster.tag)
             if noted != (draft.run.named_elsewhere or {}):
