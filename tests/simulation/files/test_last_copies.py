@@ -353,12 +353,22 @@ def stop_all_workers(cluster):
 def test_the_coordinator_gets_its_reserve_back_once_the_machines_have_returned(has_new_leader):
     with scene(machine_count=3) as cluster:
         shards = stop_all_workers(cluster)
+        cluster.machines["m1"].volume.free_bytes = 2**30  # Its disk is searched too.
         if has_new_leader:
             cluster.crash(cluster.leader(), 1.0)
         switch_on(cluster, ["m1", "m2"])
         cluster.world.run_for(60)
         assert all(sound_holders(cluster, file) == ["m1", "m2"] for file in shards)
         assert all(set(cluster.saved.copies[file]) == {"m1", "m2"} for file in shards)
+
+
+def test_of_several_small_disks_the_fullest_loses_its_copy():
+    with scene(machine_count=3) as cluster:
+        shards = stop_all_workers(cluster)
+        cluster.machines["m2"].volume.free_bytes = 1
+        switch_on(cluster, ["m1", "m2"])
+        cluster.world.run_for(60)
+        assert all(sound_holders(cluster, file) == ["m0", "m1"] for file in shards)
 
 
 @pytest.mark.parametrize("reason", ["one machine is back", "a copy has rotted", "there is room"])

@@ -79,7 +79,7 @@ class Surplus:
         return [file for file in shards if file in saved.copies]
 
     def _other_holders(self, name: str, file: str) -> tuple[str, ...]:
-        """Those that can do without this machine's copy. Empty unless they are enough, and all stay."""
+        """Those that can do without this machine's copy. Empty unless two stay, and have no less room."""
         roster, machines = self._roster, self._machines
         listers = [copy.machine for copy in machines.places(file) if copy.name == file]
         if len(listers) < 3 or name not in listers or file in machines[name].surplus:
@@ -89,7 +89,7 @@ class Surplus:
             for each in listers
             if machines.counts(each) and machines[each].is_formatted and machines.is_apart(each, [name])
             if not (machines[each].is_leaving or machines[each].is_erasing(file))
-            if not roster.do_reads_hang(each)
+            if not roster.do_reads_hang(each) and free_bytes(roster, each) >= free_bytes(roster, name)
         )
         holders = tuple(spread_first(roster, others)[:2]) if others else ()
         is_other_rack_lost = share_a_rack(roster, holders) and not share_a_rack(roster, [*holders, name])
