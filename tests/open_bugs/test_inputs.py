@@ -106,14 +106,6 @@ def test_the_inverse_of_a_users_own_copy_of_qft_has_the_noise_of_its_parts():
         np.testing.assert_allclose(noisy("qft"), expected, atol=1e-12)
 
 
-@open_bug("only a model that meets no gate is noticed")
-def test_a_gate_outside_the_basis_of_the_noise_model_is_not_left_ideal_in_silence():
-    circuit = QuantumCircuit(2)
-    circuit.cz(0, 1), circuit.rzz(0.7, 0, 1)
-    with suppress(BadInput):
-        assert unused.run(circuit, unused.model_of("cz")).warnings
-
-
 @open_bug("the refusal is the same for every model")
 def test_the_refusal_of_a_noise_model_names_the_gates_that_it_has():
     with pytest.raises(BadInput) as refusal:

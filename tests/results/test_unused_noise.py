@@ -13,7 +13,7 @@ from qiskit_aer.noise import NoiseModel, ReadoutError, pauli_error
 import bondchain
 from bondchain import BadInput
 from bondchain.primitives import Backend, Estimator, Sampler
-from bondchain.results.unused_noise import WARNING
+from bondchain.results.unused_noise import OF_SOME_GATES, WARNING
 from tests.command import bondchain as command
 
 REFUSAL = "for none of the circuit's"
@@ -65,6 +65,25 @@ def test_each_circuit_under_each_model_is_noisy_or_warns_or_is_refused(errors):
             assert result.outcomes == {str((flip_count + is_misread) % 2): 4}
         is_as_asked = not errors or noisy_gates or (is_misread and not (gates and gate_errors))
         assert (WARNING in result.warnings) == (not is_as_asked), operations
+
+
+@pytest.mark.parametrize(
+    ("errors", "add_gate", "warns"),
+    [
+        (["cz"], lambda circuit: circuit.rzz(0.7, 0, 1), True),
+        (["cz", "x"], lambda circuit: circuit.h(1), True),
+        (["cz"], lambda circuit: circuit.h(1), False),
+        (["cz", "x"], lambda circuit: circuit.rz(0.7, 1), False),
+        (["cz"], lambda circuit: circuit.cx(0, 1, label="ideal"), False),
+    ],
+)
+def test_a_gate_outside_the_basis_of_the_model_is_not_left_ideal_in_silence(errors, add_gate, warns):
+    add_gate(circuit := circuit_of("x", "cz"))
+    model = model_of(*errors)
+    with warnings.catch_warnings(action="ignore"):
+        by_density = bondchain.run(circuit, 4, "Z0", noise_model=model, method="density", progress=False)
+    for result in run(circuit, model), run([circuit_of("cz"), circuit], model), by_density:
+        assert (OF_SOME_GATES in "".join(result.warnings)) == warns
 
 
 def test_an_error_on_other_qubits_is_no_error_of_the_gate():

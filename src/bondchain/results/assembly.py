@@ -179,8 +179,9 @@ def chief_warnings(members: Sequence[Result]) -> list[tuple[int, str]]:
     if missed and worst.tolerance_met is not False:
         numbers |= {text: missed[0] for text in members[missed[0]].warnings if text not in numbers}
     for number, member in enumerate(members):
-        if unused_noise.WARNING in member.warnings:
-            numbers.setdefault(unused_noise.WARNING, number)
+        for text in (unused_noise.WARNING, unused_noise.OF_SOME_GATES):
+            if text in member.warnings:
+                numbers.setdefault(text, number)
     return [(number, text) for text, number in numbers.items()]
 
 
@@ -247,8 +248,7 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "The circuit measures, resets or has noise before its end, and these are the values of one "
             "trajectory. For the means over many, ask for shots."
         )
-    if header.unused_noise:
-        warnings.append(unused_noise.WARNING)
+    warnings += unused_noise.warnings_of(header.unused_noise)
     if header.is_order_forced and not request.keep_order:
         warnings.append(
             "For the entropies or spectra, the qubits were kept in the order given. So this trajectory is "

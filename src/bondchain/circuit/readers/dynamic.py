@@ -148,7 +148,9 @@ class _EventCollector(CallCollector):
         self._noise_places = NoisePlaces(circuit, self._noise.names, converter)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._noise_count = 0  # How many of the model's channels have been placed.
-        self._has_noisy_gate = self._has_readout_error = False
+        self._has_readout_error = False
+        # Whether gates are on several qubits: those with an error, and those that the model does not know.
+        self._noisy_widths, self._unknown_widths = set[bool](), set[bool]()
         self._widest_gate = 0  # Of those that the model could have named.
         self._read_bits: set[int] = set()
         self._choices: list[list[int]] = []  # As in branch_barriers.py, but in calls.
@@ -180,8 +182,8 @@ class _EventCollector(CallCollector):
 
     def unused_noise(self) -> UnusedNoise | None:
         model = self._noise
-        if self._has_noisy_gate or model.is_empty:
-            return None
+        if self._noisy_widths or model.is_empty:
+            return UnusedNoise.PARTLY if self._noisy_widths & self._unknown_widths else None
         if self._widest_gate and model.has_gate_errors:
             return UnusedNoise.MISTAKEN if self._widest_gate > 1 else UnusedNoise.DOUBTFUL
         return None if self._noise_count or self._has_readout_error else UnusedNoise.DOUBTFUL
@@ -362,7 +364,10 @@ class _EventCollector(CallCollector):
             self._add_noise(name, qubits)
         if not (is_block or item.name in noise.NOT_GATES):
             self._widest_gate = max(self._widest_gate, len(qubits))
-            self._has_noisy_gate |= self._noise_count > earlier_noise_count
+            if self._noise_count > earlier_noise_count:
+                self._noisy_widths.add(len(qubits) > 1)
+            elif qubits and not (name or self._noise_places.is_meant_to_be_ideal(item)):
+                self._unknown_widths.add(len(qubits) > 1)
 
     def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
         return None if self._adds_noise else super()._as_gate(convert, *arguments)

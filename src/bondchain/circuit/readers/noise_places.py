@@ -41,6 +41,7 @@ _SELF_LABELLED = {
     "pauli_product_rotation",
     "state_preparation",
 }
+_FREE_ON_A_DEVICE = {"id", "rz", "p", "u1", "z", "s", "sdg", "t", "tdg"}
 _KNOWN_BY_NAME = qk.Measure, qk.Reset, qk.Delay, DiagonalGate, Initialize, UCGate  # Aer ignores their labels.
 # Aer runs these gates with open controls as x on each such control, the closed gate, and x again.
 _OPENED_BY_AER = re.compile(r"(?:c(?:[xyzpu]|c[xz]|r[xyz]|u[13]|sx|swap)|mc(?:x|x_gray|phase|u1))_o[0-9]+")
@@ -84,6 +85,14 @@ class NoisePlaces:
         if _base_of(operation) is not None:
             return Place(parts=self._without_modifiers(operation))
         return Place(is_block=operation is not None and self._is_users_block(operation))
+
+    def is_meant_to_be_ideal(self, item: qk.CircuitInstruction) -> bool:
+        """So is a gate whose label hides its name, a turn about Z, and whatever is no gate."""
+        operation = None if item.is_standard_gate() else item.operation
+        if operation is not None and not isinstance(operation, qk.Gate | qk.AnnotatedOperation):
+            return True
+        names = self._names_of(item, operation)
+        return names == (item.label,) or not _FREE_ON_A_DEVICE.isdisjoint(names)
 
     def _names_of(self, item: qk.CircuitInstruction, operation: Any) -> tuple[str | None, ...]:
         """The first that the model has counts. A label hides a name: so Aer's users keep a gate ideal."""
