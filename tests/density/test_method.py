@@ -332,15 +332,11 @@ def test_shots_that_only_average_are_told_of_the_method(monkeypatch):
         bondchain.run(circuit, 4, "Z1", shots=20, progress=False)
 
 
-# It is not strict, as the cuts depend on the machine's BLAS.
-STILL_MISSES = pytest.mark.xfail(reason="an open bug: 1 in 500 values of such circuits misses", strict=False)
-
-
 @pytest.mark.filterwarnings("ignore:At cap")
-@pytest.mark.parametrize("seed", [3, 4, 7, 8, pytest.param(2, marks=STILL_MISSES)])
+@pytest.mark.parametrize("seed", [2, 3, 4, 7, 8, 2134, 2155])
 def test_estimates_hold_on_mirror_circuits_with_distant_gates(seed):
     circuit = noisy.mirror(7, np.random.default_rng([seed, 11]), reach=7)
-    texts = ["Z0", "Z3", "Z1 Z2", *noisy.observables("Z" * 7, 0)]
+    texts = ["Z0", "Z3", "Z6", "Z1 Z2", *noisy.observables("Z" * 7, 0)]
     exact = noisy.exact_means(circuit, texts)
     for rung in run(circuit, [8, 16], texts).ladder:
         assert np.all(abs(rung.values - exact) <= rung.estimated_errors)
@@ -386,3 +382,26 @@ def test_that_cat_is_found_under_a_raised_cutoff():
     found = run(flagged_cat(30), 16, "Z59", noise_model=model, cutoff=1e-9)
     assert exact.estimated_errors[0] < 1e-4
     assert abs(found.values[0] - exact.values[0]) <= found.estimated_errors[0] + 1e-4
+
+
+def beside_kicks(circuit, count):
+    """The last `count` qubits are entangled beyond any small cap, and then touch the flag."""
+    flag, end = circuit.num_qubits - count - 1, circuit.num_qubits
+    for _ in range(8):
+        circuit.rx(0.7, range(flag + 1, end))
+        circuit.rzz(0.9, range(flag + 1, end - 1), range(flag + 2, end))
+    circuit.rxx(0.3, flag, flag + 1)
+    return circuit
+
+
+@pytest.mark.parametrize("is_parity", [False, True])
+def test_that_cat_is_found_though_its_flag_has_an_entangled_neighbour(is_parity):
+    """Without its coherence, the first qubit is so mixed that the parity hides even the loss of the flag."""
+    circuit = flagged_cat(56, spare=8)
+    if is_parity:  # The flag then asks only for the other qubits.
+        at = next(at for at, item in enumerate(circuit.data) if item.name == "ccx") - 1
+        circuit.data[at] = circuit.data[at].replace(GATES_BY_NAME["x"], [circuit.qubits[1]])
+    with pytest.warns(UserWarning, match="may be off by"):
+        result = run(beside_kicks(circuit, 8), 16, "Z0 Z111" if is_parity else "Z111")
+    coherence = 0.998**56 * np.cos(0.002 * 56) * np.cos(0.3)
+    assert result.values == pytest.approx([coherence if is_parity else -coherence], abs=1e-4)

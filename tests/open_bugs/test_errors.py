@@ -5,9 +5,7 @@ import pytest
 from qiskit import QuantumCircuit
 from qiskit.quantum_info import Statevector
 
-import bondchain
 from benchmarks.calibration.climbs import try_climbs
-from tests.density.test_method import flagged_cat
 from tests.open_bugs.circuit_files import saved_chain, vector_of
 from tests.open_bugs.marks import open_bug
 from tests.results.test_faint_signals import difference_and_its_error
@@ -59,14 +57,3 @@ def test_the_tensors_of_a_truncated_state_are_saved_in_canonical_form(tmp_path):
     for tensor in saved_chain(tmp_path / "state")[0]:
         rows = tensor.reshape(len(tensor), -1)
         np.testing.assert_allclose(rows @ rows.conj().T, np.eye(len(rows)), atol=1e-3)
-
-
-@open_bug("the run without weights is dropped once the cap cuts it")
-def test_the_density_method_holds_a_long_cat_whose_flag_has_an_entangled_neighbour():
-    circuit = flagged_cat(56, spare=12)
-    for _ in range(20):
-        circuit.rx(0.2, range(112, 124))
-        circuit.rzz(0.9, range(112, 123), range(113, 124))
-    circuit.rxx(1e-3, 111, 112)  # This moves the flag by at most 1e-3.
-    result = bondchain.run(circuit, 16, "Z111", method="density", progress=False)
-    assert abs(result.values[0] + 0.998**56 * np.cos(0.112)) <= result.estimated_errors[0] + 1e-3

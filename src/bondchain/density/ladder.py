@@ -1,7 +1,7 @@
 """The density method's caps: each value's error estimate, the climb to a tolerance, and the result.
 
 Nothing bounds the error, and the discarded weight is no fidelity here. So every cap is compared with its half
-and its quarter, which add a third to the time. A string's estimate is the largest of four:
+and its quarter, which add a third to the time. A string's estimate is the largest of five:
 
     the last change     from half the cap.
     the one before      It guards against a last one that is small by chance, and fades as the doubt does.
@@ -10,36 +10,28 @@ and its quarter, which add a third to the time. A string's estimate is the large
     its root            In a mirror circuit the lost parts add up as amplitudes. That counts as far as the two
                         directions disagree along the way (the drift), or as the doubt fails to fall with
                         the cap.
+    the exposure        The root of what the string has lost after the cap had cut deep into ρ. The doubt goes
+                        by the lengths of the strings that stay, and a mirror circuit leaves only short ones.
 
-Where the cap spares a direction, the cutoff alone may have taken a long cat state. So ρ is also run without
-its weights: for all strings at once, or else in the light cone of each long one.
+The cutoff alone may have taken a long cat state, which only a run with other weights shows (rivals.py).
 
 The factors were chosen on some circuits and scored on others. Whoever changes one must do that again, with
 benchmarks/density.py. See journal/readout/density-method.md.
 """
 
 import math
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable
 from functools import cache, partial
 
 import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 
-from bondchain.circuit.dynamic.transfers import USE_TRAJECTORIES, Layer, Transfers
+from bondchain.circuit.dynamic.transfers import USE_TRAJECTORIES, Transfers
 from bondchain.density.chain import LEAST_CUTOFF
-from bondchain.density.meeting import (
-    DensitySettings,
-    Mean,
-    Means,
-    SiteLetters,
-    cone_of,
-    means,
-    unweighted_means,
-)
+from bondchain.density.meeting import DensitySettings, Mean, Means, means
+from bondchain.density.rivals import Rivals
 from bondchain.errors import BadInput, Outgrown
-from bondchain.mps.gate import Truncation
 from bondchain.mps.wiring import wiring_warnings
 from bondchain.readout.ranges import Ranges
 from bondchain.readout.request import PauliString, Quantities, Request, check_bits, parse_observables
@@ -50,11 +42,6 @@ from bondchain.results.ladder import FIRST_CAP, Ladder
 from bondchain.results.result import Result, Rung, Settings
 
 DOUBT_FACTOR, FADING_POWER, ROOT_FACTOR = 1.5, 0.3, 6.0
-CUTOFF = Truncation(1).cutoff  # At most, in a run without weights.
-UNWEIGHTED_ERROR = 100  # Its means may be off by so many times the root of that.
-# On n sites, a lost weight moves a mean by at most its root times 2^(n/2). So far, that is within the above.
-SAFE_REACH = 2 * math.log2(UNWEIGHTED_ERROR)
-CAP_OF_CONE = 64  # A string's own run without weights is not worth more.
 DOUBTFUL = 0.05  # A result warns if a string's estimate is larger.
 
 
@@ -69,7 +56,8 @@ def estimate(at_cap: Callable[[int], Mean], cap: int) -> float:
     doubt_left = own.doubt / half.doubt if 0 <= own.doubt < half.doubt else 1.0
     changes = abs(own.value - half.value), doubt_left**FADING_POWER * abs(half.value - quarter.value)
     in_amplitude = ROOT_FACTOR * math.sqrt(abs(own.doubt)) * max(math.sqrt(own.drift), doubt_left**2)
-    return float(np.max([*changes, DOUBT_FACTOR * own.doubt, in_amplitude]))
+    exposure = ROOT_FACTOR * math.sqrt(abs(own.exposed))
+    return float(np.max([*changes, DOUBT_FACTOR * own.doubt, in_amplitude, exposure]))
 
 
 class DensityRuns:
@@ -90,8 +78,7 @@ class DensityRuns:
         self._means: Callable[[int], Means] = cache(
             lambda cap: means(layers, ones, strings, settings_at(cap))
         )
-        self._layers, self._ones, self._letters = layers, ones, strings
-        self._in_own_cone = cache(self._unweighted_in_own_cone)
+        self._rivals = Rivals(layers, ones, strings, settings_at)
 
     def result(self, ladder: Ladder, say: Callable[[str], None]) -> Result:
         rungs = self._climb(ladder, say) if ladder.tolerance else list(map(self._result_at, ladder.caps))
@@ -129,49 +116,22 @@ class DensityRuns:
         """Each one's value and estimate."""
         floor = math.sqrt(max(self._settings_at(cap).cutoff, LEAST_CUTOFF)) + 2 * self._circuit.compiler_error
         found: dict[PauliString, tuple[float, float]] = {(): (1.0, 0.0)}
-        of_strings = self._means(cap).of_strings
-        for at, (string, own, rival) in enumerate(
-            zip(self._strings, of_strings, self._rivals(cap), strict=True)
-        ):
+        of_cap = self._means(cap)
+        for at, (string, own) in enumerate(zip(self._strings, of_cap.of_strings, strict=True)):
             value = min(max(own.value, -1.0), 1.0) if math.isfinite(own.value) else 0.0
             error = estimate(partial(self._mean_of, at), cap) + floor + abs(own.value - value)
-            if rival is not None and (gap := abs(rival - value)) > error + UNWEIGHTED_ERROR * CUTOFF**0.5:
-                value, error = min(max(rival, -1.0), 1.0), error + gap  # The estimate holds both.
+            value, error = self._rivals.checked(of_cap, cap, at, value, error)
             found[string] = value, float(np.fmin(error, 1 + abs(value)))  # NaN comes of a trace of 0.
         return found
-
-    def _rivals(self, cap: int) -> Sequence[float | None]:
-        """Each string's mean without weights, if there is one. The bonds are wider then."""
-        of_strings, last = self._means(cap)
-        if not last.beyond_cap and (shared := self._unweighted(self._layers, self._letters, 4 * cap)):
-            return shared
-        return [
-            self._in_own_cone(at) if own.spared and own.reach > SAFE_REACH else None
-            for at, own in enumerate(of_strings)
-        ]
-
-    def _unweighted_in_own_cone(self, number: int) -> float | None:
-        """What the cap cuts in the cones of other strings says nothing of this one."""
-        letters = self._letters[number]
-        found = self._unweighted(cone_of(self._layers, letters), [letters], CAP_OF_CONE)
-        return found[0] if found else None
-
-    def _unweighted(self, layers: list[Layer], strings: list[SiteLetters], cap: int) -> list[float] | None:
-        """A raised cutoff would take some of the trace, and so void the run."""
-        settings = self._settings_at(cap)
-        settings = settings._replace(cutoff=min(settings.cutoff, CUTOFF))
-        with suppress(Outgrown):
-            return unweighted_means(layers, self._ones, strings, settings)
-        return None
 
     def _mean_of(self, number: int, cap: int) -> Mean:
         return self._means(cap).of_strings[number]
 
     def _result_at(self, cap: int) -> Result:
         """Errors of a sum's strings often have one sign, so their estimates are added up."""
-        circuit, found, (of_strings, last) = self._circuit, self._of_strings(cap), self._means(cap)
+        circuit, found, (of_strings, last, *_) = self._circuit, self._of_strings(cap), self._means(cap)
         sums, gate_count = self._sums.items(), sum(map(len, circuit.gates))
-        warnings = wiring_warnings(circuit.wiring, 0) + [unused_noise.WARNING] * bool(circuit.unused_noise)
+        warnings = wiring_warnings(circuit.wiring, 0) + unused_noise.warnings_of(circuit.unused_noise)
         if (worst := max(error for _, error in found.values())) > DOUBTFUL:
             warnings.append(
                 f"At cap {cap:,}, the mean of a Pauli string may be off by {worst:.2g}. Raise the cap, or if "

@@ -15,7 +15,8 @@ which noise spares and which local observables read. See journal/readout/density
 
 import math
 from collections.abc import Callable, Sequence
-from itertools import pairwise
+from functools import cache
+from itertools import pairwise, starmap
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -31,8 +32,8 @@ LOOK_EVERY = 4  # Layers. Measuring how long the strings are takes a third of th
 WORKING_CHAINS = 12  # A layer's uncut pairs, and a few copies of ρ and of a string, take the room of so many.
 TRACE_ROUNDING = 1e-6
 ROUNDING = 1e-13  # A site whose letters are smaller than this is the identity.
-_OF_SITE = np.array([1, WEIGHT, WEIGHT, WEIGHT])
-_OF_GATE = np.outer(np.kron(_OF_SITE, _OF_SITE), 1 / np.kron(_OF_SITE, _OF_SITE))
+DEEP_CUT, EXPOSURE_POWER = 0.01, 1.5  # Once the cap has taken a state with this share of ρ, any loss counts.
+OUTSIZED = 10  # A cut that moves the mean by so many times the norm of its loss has taken a condition.
 
 SiteLetters = dict[int, int]  # A Pauli string: on some sites, 1, 2 or 3 for X, Y or Z.
 
@@ -48,27 +49,32 @@ class DensitySettings(NamedTuple):
 class Mean(NamedTuple):
     value: float
     spared: tuple[float, ...]  # What ρ and the string give by themselves, of those that the cap has not cut.
+    is_cut: bool  # The cap has cut the string.
     lost: float  # Of the string's squared norm, which was 1 at first,
     doubt: float  # and the part of that which ρ may be blind to.
+    exposed: float  # The part that it lost after the cap had cut deep into ρ, whatever its strings' lengths.
     drift: float  # The most that the value would change if the two met at some time, and went no further.
-    reach: int  # The most sites that the string has spanned.
+    reach: range  # The sites that the string has spanned.
+    outsized: float  # What such cuts have moved the mean by. Only ρ vouches for that.
 
 
 class Means(NamedTuple):
     of_strings: list[Mean]
     last_density: OperatorChain
+    widths: Array  # The largest dimension that ρ has had on the left of each site.
+    lost_trace: float  # By which the logarithm of its trace has changed.
 
 
 class _Traced:
     """ρ with the trace 1 and no weights, and its trace over either side of each bond."""
 
-    def __init__(self, density: OperatorChain, of_site: Array = _OF_SITE) -> None:
+    def __init__(self, density: OperatorChain, weights: Sequence[float]) -> None:
         self.tensors, self.lefts, self.rights = list[Array](), [np.ones(1)], [np.ones(1)]
         self.beyond_cap, self.log_trace = density.beyond_cap, np.log(density.norm)
-        for tensor in density.tensors:
+        for tensor, weight in zip(density.tensors, weights, strict=True):
             left = self.lefts[-1] @ tensor[:, 0]
             size = left[abs(left).argmax()]
-            self.tensors.append(tensor / (size * of_site[:, None]))
+            self.tensors.append(tensor / (size * _of_site(weight)[:, None]))
             self.lefts.append(left / size)
             self.log_trace += np.log(abs(size))
         for tensor in reversed(self.tensors):
@@ -89,9 +95,9 @@ class _Backward:
             np.eye(4)[[letters.get(site, 0) for site in range(len(last.tensors))]]
         )
         self.sites = range(min(letters), max(letters) + 1)
-        self.reach = len(self.sites)
+        self.reach = self.sites
         self.forwards = self.backwards = self._mean_in(last)
-        self.correction = self.lost = self.doubt = 0.0
+        self.correction = self.lost = self.doubt = self.exposed = self.outsized = 0.0
         self._losses = list[tuple[float, float]]()  # Each with the largest share that ρ had dropped by then.
         self._met = [self.forwards]  # The mean, if the string had gone back only so far.
         self._shares = np.append(np.zeros(len(letters)), 1)
@@ -103,12 +109,15 @@ class _Backward:
             return
         pairs = {bond: old.pair(bond, matrix.T) for bond, matrix in layer if start - 1 <= bond < stop}
         self.sites = sites = range(min([start, *pairs]), max([stop, *(bond + 2 for bond in pairs)]))
-        self.reach = max(self.reach, len(sites))
+        self.reach = range(min(self.reach.start, sites.start), max(self.reach.stop, sites.stop))
         blocks = [pairs.get(site, old.tensors[site]) for site in sites if site - 1 not in pairs]
         self.chain = old.with_pairs(pairs, settings.cap, settings.cutoff, settings.mapper)
         self.backwards = self._mean_in(before)
-        self.correction += old.norm * before.mean_of(blocks, sites) - self.backwards
+        self.correction += (effect := old.norm * before.mean_of(blocks, sites) - self.backwards)
         self.lost += (loss := -(old.norm**2) * math.expm1(old.discarded - self.chain.discarded))
+        self.exposed += loss * min(1, before.beyond_cap / DEEP_CUT) ** EXPOSURE_POWER
+        if effect**2 > OUTSIZED**2 * max(loss, LEAST_CUTOFF):
+            self.outsized += abs(effect)
         self._met.append(self.backwards + self.correction)
         self._losses.append((loss, max(before.beyond_cap, settings.cutoff, LEAST_CUTOFF)))
         self._narrow()
@@ -134,7 +143,8 @@ class _Backward:
         spared = [self.forwards] * (not density.beyond_cap) + [self.backwards] * (not self.chain.beyond_cap)
         value = self.backwards + self.correction
         drift = float(np.fmin(np.max(abs(np.subtract(self._met, value))), 1))
-        return Mean(value, tuple(spared), self.lost, self.doubt, drift, self.reach)
+        losses = self.lost, self.doubt, self.exposed, drift
+        return Mean(value, tuple(spared), bool(self.chain.beyond_cap), *losses, self.reach, self.outsized)
 
     @property
     def _tensors(self) -> Sequence[Array]:
@@ -156,10 +166,19 @@ class _Backward:
 
 
 def means(
-    layers: Sequence[Layer], ones: Sequence[bool], strings: Sequence[SiteLetters], settings: DensitySettings
+    layers: Sequence[Layer],
+    ones: Sequence[bool],
+    strings: Sequence[SiteLetters],
+    settings: DensitySettings,
+    weights: Sequence[float] = (),
 ) -> Means:
-    """`ones` says which sites start in |1>. As many strings go back together as there is room for."""
-    first = _start(ones, _OF_SITE)
+    """`ones` says which sites start in |1>. As many strings go back together as there is room for.
+
+    `weights` has that of a letter on each site. By default all are WEIGHT.
+    """
+    weights = weights or [WEIGHT] * len(ones)
+    first, widths = _start(ones, weights), np.ones(len(ones), int)
+    of_gates = list(starmap(_of_gate, pairwise(weights)))
     third = settings.most_bytes // 3
     bonds = [min(settings.cap, 4 ** min(bond, len(ones) - bond, 16)) for bond in range(len(ones) + 1)]
     together = max(1, min(third, ENOUGH_BYTES) // sum(32 * left * right for left, right in pairwise(bonds)))
@@ -171,15 +190,16 @@ def means(
 
     def step(old: OperatorChain, time: int) -> OperatorChain:
         check(old)
-        pairs = {bond: old.pair(bond, _OF_GATE * matrix) for bond, matrix in layers[time]}
+        pairs = {bond: old.pair(bond, of_gates[bond] * matrix) for bond, matrix in layers[time]}
         return old.with_pairs(pairs, settings.cap, settings.cutoff, settings.mapper)
 
     for start in range(0, len(strings), together):
         densities = backwards(first, step, len(layers), attrgetter("size_bytes"), min(third, ENOUGH_BYTES))
-        traced = _Traced(last := next(densities))
+        traced = _Traced(last := next(densities), weights)
         ways = [_Backward(letters, traced) for letters in strings[start : start + together]]
         for time, density in zip(reversed(range(len(layers))), densities, strict=True):
-            traced = _Traced(density)
+            traced = _Traced(density, weights)
+            widths = np.maximum(widths, list(map(len, density.schmidts)))
             for way in ways:
                 way.undo(layers[time], traced, settings)
                 if time % LOOK_EVERY == 0:
@@ -187,7 +207,9 @@ def means(
                 done += 1
                 check(way.chain)
         found += [way.mean(last) for way in ways]
-    return Means(found, last)
+    return Means(
+        found, last, widths, abs(_Traced(last, weights).log_trace - _Traced(first, weights).log_trace)
+    )
 
 
 def unweighted_means(
@@ -198,7 +220,7 @@ def unweighted_means(
     With weights, the coherence of 52 qubits is below the cutoff, and so is a condition on as many. Both
     directions then lose it, and neither can tell. Without weights, a cat's coherence is half of ρ.
     """
-    plain = np.ones(4)
+    plain = [1.0] * len(ones)
     first = density = _start(ones, plain)
     for layer in layers:
         check_room(WORKING_CHAINS * density.size_bytes, settings.most_bytes)
@@ -222,5 +244,17 @@ def cone_of(layers: Sequence[Layer], letters: SiteLetters) -> list[Layer]:
     return found[::-1]
 
 
-def _start(ones: Sequence[bool], of_site: Array) -> OperatorChain:
-    return OperatorChain.product(np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones]) * of_site)
+def _start(ones: Sequence[bool], weights: Sequence[float]) -> OperatorChain:
+    vectors = np.array([[1, 0, 0, -1 if is_one else 1] for is_one in ones])
+    return OperatorChain.product(vectors * list(map(_of_site, weights)))
+
+
+@cache
+def _of_site(weight: float) -> Array:
+    return np.array([1, weight, weight, weight])
+
+
+@cache
+def _of_gate(left_weight: float, right_weight: float) -> Array:
+    of_pair = np.kron(_of_site(left_weight), _of_site(right_weight))
+    return np.outer(of_pair, 1 / of_pair)
