@@ -420,6 +420,9 @@ def _state_of_result(result: Result, connect: Connect) -> State:
     name = result.origin.final_state
     if result.has_state or not name:
         state: State = result.state
+        if result.step and not (result.step_distance or state.name):  # Its release left out the steps' error.
+            error = max(state.label.compiler_error, saved.StateLabel.of(result).compiler_error)
+            return State(state.sites, state.label._replace(compiler_error=error))
         return state
     if name.startswith(RUN_PREFIX):
         return KeptState(name, connect, result)

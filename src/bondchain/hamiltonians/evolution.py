@@ -24,6 +24,7 @@ from bondchain.hamiltonians.jobs import (
     with_warning,
 )
 from bondchain.hamiltonians.steps import MOST_STEPS, Stepper
+from bondchain.mps.allowances import OWN_ROUNDING
 from bondchain.readout.request import MAX_POINTS, parse_observables
 from bondchain.results.result import Result
 from bondchain.results.time_steps import BAR_SHARE, ESTIMATE_SHARE
@@ -92,7 +93,7 @@ def evolution_jobs(call: Call, times: Any, step: Any = None) -> Jobs:
     result = yield job_of(0)
     if (
         not (step or ladder)
-        and result.step_distance
+        and result.step_distance > OWN_ROUNDING
         and ERROR_FACTOR * angle**4 * whole_angle > 5 * USUAL_ERROR
     ):
         warning = (

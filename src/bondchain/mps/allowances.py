@@ -19,6 +19,9 @@ IGNORED_IN_ALL = 1e-9  # All gates that change places share this,
 DEVIATION_IN_ALL = 1e-10  # and all that become fans this.
 MOST_IN_ONE_RUN = 2 * DROPPED_IN_ALL + IGNORED_IN_ALL + DEVIATION_IN_ALL
 UNKNOWN_RUN_COUNT = 20  # A state from before 0.3 does not say how many runs have made it.
+# An earlier release's `evolve` did not note how far its steps had moved the state. One of the default length
+# does so by less than this, and gives each site at least so many gates.
+EARLIER_STEP, GATES_OF_STEP = 1e-6, 6
 
 
 def compiler_error(header: Header) -> float:
@@ -33,6 +36,11 @@ def compiler_error(header: Header) -> float:
     rewritten = by_strings + DEVIATION_IN_ALL * header.has_fans
     own = OWN_ROUNDING * header.gate_count + cleared + by_routing + rewritten + header.synthesis_error
     return min(header.start_compiler_error + own, MOST_DISTANCE)
+
+
+def of_earlier_steps(gate_count: float) -> float:
+    """For a state that may come from that `evolve`, if a site has had so many gates."""
+    return EARLIER_STEP * (gate_count // GATES_OF_STEP)
 
 
 def passed_on(of_compiler: float, of_steps: float) -> float:

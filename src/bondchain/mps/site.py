@@ -151,6 +151,15 @@ def read_layer_and_indices(file: IO[bytes]) -> tuple[int, ...]:
     return int(table["layer"].max(initial=0)), *table["index"].tolist()
 
 
+def gates_before_last_run(file: IO[bytes]) -> float:
+    """The most that a site of this shard has had. 0 if a run has written it, and not a `State`."""
+    with zipfile.ZipFile(file) as shard:
+        table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
+    if "earlier_gates" not in (table.dtype.names or ()) or table["clock"].any():
+        return 0.0
+    return float(np.nan_to_num(table["earlier_gates"]).max(initial=0))
+
+
 def may_hide_warm_gates(file: IO[bytes], even_without_gates: bool) -> bool:
     """Was it saved by a run of a build that had warm gates, but kept no count of those of earlier runs?
 

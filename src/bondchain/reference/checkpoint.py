@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct
 
 from bondchain.errors import BadInput
-from bondchain.mps.allowances import compiler_error, passed_on
+from bondchain.mps.allowances import compiler_error, of_earlier_steps, passed_on
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
@@ -91,7 +91,9 @@ def _write(draft: Path, checkpoint: Checkpoint, open_file: Callable[[str], IO[by
             label = StateLabel(order, request.start_digest or "", lacks_phase=program.header.lacks_phase)
             label = label._replace(final_layout=_layout_at(program.header, checkpoint.layer))
             held = regauged(sites()) if program.header.is_cooling else sites()
-            error = passed_on(compiler_error(program.header), program.header.step_distance)
+            has_steps = program.header.step and not program.header.is_cooling
+            of_steps = program.header.step_distance or of_earlier_steps(checkpoint.layer if has_steps else 0)
+            error = passed_on(compiler_error(program.header), of_steps)
             write_shards(draft, held, label._replace(compiler_error=error))
     (own / "checkpoint.json").write_bytes(msgspec.json.encode(checkpoint))
     for path in draft.rglob("*"):

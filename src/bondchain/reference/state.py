@@ -21,7 +21,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.allowances import MOST_IN_ONE_RUN, UNKNOWN_RUN_COUNT, passed_on
+from bondchain.mps.allowances import MOST_IN_ONE_RUN, UNKNOWN_RUN_COUNT, of_earlier_steps, passed_on
 from bondchain.mps.basis import USERS_AXIS, Axis, Distance, StartOutline, axis_of, in_basis
 from bondchain.mps.fans import has_definite_counts
 from bondchain.mps.fidelity import magnification_of, pessimistic_log_of
@@ -31,6 +31,7 @@ from bondchain.mps.site import (
     ERRORS,
     SHARD_PATTERN,
     Site,
+    gates_before_last_run,
     has_had_warm_gates,
     may_be_raw,
     may_hide_warm_gates,
@@ -97,8 +98,11 @@ class StateLabel(NamedTuple):
         label = cls(result.qubit_order, *digests, result.qubit_count == 1, lacks_phase, End.of(result))
         layout = result.final_layout or (None if result.start_may_be_laid_out else ())
         past = json.encode(replace(Past.of(result), warnings=())).decode()
-        # An earlier release has noted only what the step did to the values that it read.
-        error = passed_on(result.compiler_error, result.step_distance or result.step_error or 0.0)
+        of_steps = result.step_distance
+        if result.step and not of_steps and result.energy is None:
+            # An earlier release has noted at most what the step did to the values that it read.
+            of_steps = max(result.step_error or 0.0, of_earlier_steps(result.depth))
+        error = passed_on(result.compiler_error, of_steps)
         return label._replace(compiler_error=error, final_layout=layout, past=past)
 
     def is_of(self, result: Result) -> bool:
@@ -249,6 +253,7 @@ def write_shards(folder: Path, sites: Iterable[Site], label: StateLabel) -> list
     texts |= {"spare_site": "1" * label.is_one_qubit, "no_phase": "1" * label.lacks_phase}
     texts["end"] = json.encode(label.end).decode("latin-1") if label.end else ""
     texts["compiler_error"] = repr(label.compiler_error) if label.compiler_error else ""
+    texts["counts_steps"] = "1" * bool(label.end)
     if label.final_layout != () or label.made_by:
         texts["final_layout"] = json.encode(label.final_layout).decode()
     for shard in _in_shards(sites):
@@ -308,9 +313,12 @@ def _opened_shard(path: Path) -> Iterator[IO[bytes]]:
 
 def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
     names = "parent", "made_by", "spare_site", "no_phase", "end", "compiler_error", "final_layout"
-    parent, made_by, spare, no_phase, end, error, places, past = read_texts(file, *names, "past")
+    *texts, counts_steps = read_texts(file, *names, "past", "counts_steps")
+    parent, made_by, spare, no_phase, end, error, places, past = texts
     ended = json.decode(end, type=End) if end else None
     compiler_error = json.decode(error or "0", type=Distance)
+    if ended and not counts_steps:  # So an earlier `evolve` saved its state, and so did any `State`.
+        compiler_error = passed_on(compiler_error, of_earlier_steps(gates_before_last_run(file)))
     layout = json.decode(places or ("null" if made_by else "[]"), type=tuple[int, ...] | None)
     return StateLabel(
         order, parent, made_by, bool(spare), bool(no_phase), ended, compiler_error, layout, past

@@ -15,6 +15,7 @@ from bondchain.circuit.models.step_error import step_distance
 from bondchain.circuit.operations import RoutedGates
 from bondchain.circuit.options import CompileOptions, Written
 from bondchain.circuit.refusals import Refusal
+from bondchain.mps.allowances import OWN_ROUNDING
 from bondchain.mps.basis import StartOutline
 from bondchain.mps.program import PAIR_MAGIC, Header
 from bondchain.mps.tensor import Array
@@ -43,8 +44,9 @@ def write_model(
             all_pairs = list(range(0, len(model.ramps.lengths) + 1, 2))
             model = replace(model, ramps=replace(model.ramps, readings=all_pairs))
     groups = groups_of(model.parts)
-    if not model.cools and (len(groups) > 1 or len(model.parts) > 1):  # Otherwise any step is exact.
-        facts["step_distance"] = step_distance(model)
+    if not model.cools:  # A distance of 0 would mean an earlier release's, which is not known.
+        is_exact = len(groups) <= 1 and len(model.parts) <= 1
+        facts["step_distance"] = OWN_ROUNDING if is_exact else max(step_distance(model), OWN_ROUNDING)
     if not model.longer:
         return compile_gates(as_circuit(model, groups, model.ramps), file, options, **facts)
 

@@ -1,0 +1,31 @@
+"""Make data/37afcbba-evolved.tar.xz: states that `evolve` and `run` saved before states noted a step's error.
+
+    .venv/bin/python -m tests.release.make_evolved_states PYTHON_OF_37afcbba
+
+make_run_folders.py says how to get such an interpreter.
+"""
+
+import subprocess
+import sys
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from tests.release.make_old_clusters import DATA, pack
+
+ISING, TIME = [*(f"Z{at} Z{at + 1}" for at in range(3)), *(f"X{at}" for at in range(4))], 2
+PROGRAM = f"""
+import pickle, bondchain, qiskit
+options = dict(cutoff=0, progress=False)
+bondchain.evolve({ISING}, {TIME}, 4, save_state="evolved", **options)
+with open("evolved.pickle", "wb") as file:
+    pickle.dump(bondchain.evolve({ISING}, {TIME}, 4, keep_state=True, **options), file)
+circuit = qiskit.QuantumCircuit(4)
+for _ in range(30):
+    circuit.rx(0.3, range(4)), circuit.rzz(0.3, range(3), range(1, 4))
+bondchain.run(circuit, 4, save_state="of-circuit", **options)
+"""
+
+if __name__ == "__main__":
+    with TemporaryDirectory() as scratch:
+        subprocess.run([Path(sys.argv[1]).absolute(), "-c", PROGRAM], cwd=scratch, check=True)
+        pack(Path(scratch), DATA / "37afcbba-evolved.tar.xz")
