@@ -5,6 +5,7 @@ from functools import reduce
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.quantum_info import SparsePauliOp
 
 import bondchain
 from bondchain.readout.ranges import Ranges, range_of
@@ -38,7 +39,9 @@ def test_the_range_of_a_drawn_sum_is_that_of_its_eigenvalues(seed):
 
 def test_a_long_diagonal_sum_has_its_exact_range_and_a_long_energy_a_safe_one():
     assert range_of(terms_of(" + ".join(f"n{q} n{q + 1}" for q in range(999)))) == (0, 999)
-    assert range_of(terms_of(" + ".join(f"Z{q} Z{q + 1} + X{q}" for q in range(20)))) == (-40, 40)
+    least, most = range_of(terms_of(" + ".join(f"Z{q} Z{q + 1} + X{q}" for q in range(20))))
+    highest = np.linalg.svd(np.eye(20, 21) + np.eye(20, 21, 1), compute_uv=False).sum()  # By free fermions.
+    assert highest <= most == -least < 1.05 * highest
 
 
 def test_only_a_value_outside_its_range_is_moved():
@@ -77,7 +80,38 @@ def test_no_probability_is_negative_after_hard_cuts(options):
     assert 0 <= (result.series or result).values.min() < 1e-3
 
 
+WEAKLY_DRIVEN = " + ".join(["n7 n8", *(f"1e-6 X{q} X{q + 1}" for q in range(9))])
+
+
+def test_a_long_sum_of_terms_that_do_not_commute_is_within_the_ranges_of_its_parts():
+    assert bondchain.run(melting_wall(), 3, WEAKLY_DRIVEN, progress=False).values[0] >= -9e-6
+
+
+def test_a_long_sum_of_projectors_has_its_exact_range():
+    singlets = " + ".join(
+        f"0.25 - 0.25 X{q} X{q + 1} - 0.25 Y{q} Y{q + 1} - 0.25 Z{q} Z{q + 1}" for q in range(9)
+    )
+    assert range_of(terms_of(singlets))[0] == pytest.approx(0, abs=1e-7)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_range_of_a_long_drawn_sum_holds_all_its_eigenvalues(seed):
+    rng, terms = np.random.default_rng(seed), []
+    for first in [*range(8), *rng.integers(8, size=12)]:
+        qubits = sorted(
+            {int(first), int(first) + 1, *rng.integers(9, size=rng.choice([0, 0, 1, 7])).tolist()}
+        )
+        terms.append(("".join(rng.choice(list("XYZZZ"), len(qubits))), qubits, rng.normal()))
+    levels = np.linalg.eigvalsh(SparsePauliOp.from_sparse_list(terms, 9).to_matrix())
+    least, most = range_of([(weight, tuple(zip(at, letters, strict=True))) for letters, at, weight in terms])
+    size = sum(abs(weight) for *_, weight in terms)
+    assert -size - 1e-6 <= least <= levels[0] and levels[-1] <= most <= size + 1e-6
+
+
 @pytest.mark.xfail(reason="its range is as hard as a ground state", raises=AssertionError, strict=True)
 def test_a_long_sum_of_terms_that_do_not_commute_is_within_its_range():
-    energy = " + ".join(["n7 n8", *(f"1e-6 X{q} X{q + 1}" for q in range(9))])
-    assert bondchain.run(melting_wall(), 3, energy, progress=False).values[0] >= -9e-6
+    penalty = [("", [], 0.25), ("Z", [7], -0.25), ("Z", [8], -0.25), ("ZZ", [7, 8], 0.25)]
+    terms = [*penalty, *(("XX", [q, q + 1], 1e-6) for q in range(9)), *(("Z", [q], 1e-6) for q in range(10))]
+    operator = SparsePauliOp.from_sparse_list(terms, 10)
+    lowest = np.linalg.eigvalsh(operator.to_matrix().real)[0]
+    assert bondchain.run(melting_wall(), 3, operator, progress=False).values[0] >= lowest - 1e-8

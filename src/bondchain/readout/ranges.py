@@ -5,12 +5,14 @@ terms that have light cones of their own. A probability such as n3 n4 could then
 to the nearest end of its range can only bring it nearer to the truth.
 
 The range is exact for each group of overlapping terms that is diagonal in some product basis, or has at most
-MOST_DENSE_QUBITS qubits. Any other, such as the energy of a long chain, has only the sum of its weights.
+MOST_DENSE_QUBITS qubits. Any other, such as the energy of a long chain, has the sum of its parts' ranges.
+That is exact if each part can be least at once, as in a sum of projectors, and close if one diagonal part
+is far stronger than the rest. Otherwise it may lie some percent below the lowest state.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import lru_cache, reduce
 
 import numpy as np
@@ -19,6 +21,8 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.request import PauliString, PauliSum
 
 MOST_DENSE_QUBITS = 8  # Diagonalising that takes up to 20 ms.
+WINDOW_QUBITS = 5  # Of a part of a longer group.
+MOST_SPLIT_QUBITS = 2000  # Their parts take up to 0.6 s. A longer group has only the sum of its weights.
 MOST_OPEN_QUBITS = 12  # In the table of a diagonal sum.
 SHORT_GROUP = 64  # In terms.
 # The bits of LAPACK depend on the processor. So an eigenvalue is moved outwards to a grid, unless on it.
@@ -63,7 +67,7 @@ class Ranges:
 
 
 def range_of(terms: PauliSum, is_inner: bool = False) -> Range:
-    """An inner one lies within the range, and needs no eigenvalues."""
+    """An inner one lies within the other, and on a few qubits needs no eigenvalues."""
     constant = math.fsum(weight for weight, string in terms if not string)
     parts = [(constant, constant)]
     for group in _groups(terms):
@@ -118,13 +122,40 @@ def _range_of_group(terms: _Terms, is_inner: bool) -> Range:
     is_diagonal = len(bases) == count and all(letter in _DIAGONALS for _, letter in bases)
     if is_diagonal and (found := _range_of_diagonal(terms, count)):
         return found
-    if count > MOST_DENSE_QUBITS or not scale:
-        return -scale, scale
+    if not scale:
+        return 0.0, 0.0
+    if count > MOST_DENSE_QUBITS:
+        return _range_by_parts(terms, count) if count <= MOST_SPLIT_QUBITS else (-scale, scale)
     return _range_of_basis_states(terms, count) if is_inner else _range_of_dense(terms, count, scale)
 
 
 # Each member of a sweep asks again. The terms are the keys, so only few long groups are remembered.
 _of_short_group, _of_long_group = lru_cache(4096)(_range_of_group), lru_cache(64)(_range_of_group)
+
+
+def _range_by_parts(terms: _Terms, count: int) -> Range:
+    """The narrower of two splits: into windows, and into the terms along Z and windows of the rest."""
+    along_z = tuple(term for term in terms if all(letter in "Znh" for _, letter in term[1]))
+    least, most = _range_by_windows(terms)
+    if along_z and (of_z := _range_of_diagonal(along_z, count)):
+        rest = _range_by_windows([term for term in terms if any(each not in "Znh" for _, each in term[1])])
+        least, most = max(least, of_z[0] + rest[0]), min(most, of_z[1] + rest[1])
+    return least, most
+
+
+def _range_by_windows(terms: Iterable[tuple[float, PauliString]]) -> Range:
+    """Each window shares its last qubit with the next. A term that fits none is a part by itself."""
+    parts, stride = defaultdict[object, PauliSum](list), WINDOW_QUBITS - 1
+    for weight, string in terms:
+        window = string[0][0] // stride
+        fits = string[-1][0] <= (window + 1) * stride
+        parts[window if fits else tuple(qubit for qubit, _ in string)].append((weight, string))
+    ranges = [(0.0, 0.0)]
+    for part in parts.values():
+        size = math.fsum(abs(weight) for weight, _ in part)
+        ranges.append(range_of(part) if len(part[0][1]) <= WINDOW_QUBITS else (-size, size))
+    least, most = zip(*ranges, strict=True)
+    return math.fsum(least), math.fsum(most)
 
 
 def _range_of_basis_states(terms: _Terms, count: int) -> Range:
