@@ -14,6 +14,8 @@ branches together cost as much as one environment.
 
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from itertools import groupby
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +25,7 @@ from bondchain.errors import OutOfMemory
 from bondchain.mps.contraction import Contractions, Operand
 from bondchain.mps.cost import TERMS_PER_S
 from bondchain.mps.native import count_work
-from bondchain.mps.tensor import Array, Block, BlockTensor
+from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout.environment import Environment
 from bondchain.readout.steps import LEFT
 from bondchain.system.claims import claim, spend
@@ -111,10 +113,18 @@ def _sum(first: Environment, second: Environment) -> Environment:
         claim(first.nbytes)
         total = replace(first, data=first.data + second.data)
     else:
-        claim(3 * (first.nbytes + second.nbytes))  # The blocks, the rows of blocks, and the whole.
-        blocks = {block[:3]: block.matrix for block in first.blocks()}
-        for block in second.blocks():
-            blocks[block[:3]] = blocks.get(block[:3], 0) + block.matrix
-        total = BlockTensor.from_blocks(*first.pattern[:2], (Block(*at, each) for at, each in blocks.items()))
+        claim(3 * (first.nbytes + second.nbytes))
+        in_first, in_second = set(first.pattern.places), set(second.pattern.places)
+        pattern = first.pattern._replace(places=tuple(sorted(in_first | in_second)))
+        sides, widths = list[int](), list[int]()  # Of each row of each block, in the order of the entries.
+        for left, group in groupby(pattern.places, itemgetter(0)):
+            row, height = list(group), pattern.left_sizes[left]
+            sides += [(place in in_second) - (place in in_first) for place in row] * height
+            widths += [pattern.right_sizes[right] for _, _, right in row] * height
+        of_entries = np.array(sides, np.int8).repeat(widths)  # -1: only the first has it. 1: only the second.
+        data = np.zeros(len(of_entries), complex)
+        data[of_entries <= 0] = first.data
+        data[of_entries >= 0] += second.data
+        total = BlockTensor(first.shape, pattern.table(), data)
     spend(total.nbytes)
     return total
