@@ -14,7 +14,7 @@ from bondchain.circuit import refusals
 from bondchain.circuit.compiler import write_compiled
 from bondchain.circuit.models.model import Ramps, SpinModel
 from bondchain.circuit.options import CompileOptions
-from bondchain.hamiltonians import evolution
+from bondchain.hamiltonians import evolution, jobs
 from bondchain.hamiltonians.cooling_steps import parts_for
 from bondchain.hamiltonians.files import read_hamiltonian
 from bondchain.hamiltonians.landmarks import landmarks_of
@@ -309,3 +309,28 @@ def test_a_second_start_goes_on_until_its_excitations_meet():
 @pytest.mark.xfail(strict=True, reason="the cap pins the excitations of each further start")
 def test_nearly_separate_dimers_converge_at_a_tight_cap():
     assert cool_dimers(12, 1e-3, 2).converged
+
+
+def jobs_of_search(monkeypatch, *arguments):
+    """Its result, and the depth of each of its jobs."""
+    depths, execute = [], jobs.execute
+
+    def noted(*given):
+        depths.append((result := execute(*given)).depth)
+        return result
+
+    monkeypatch.setattr(jobs, "execute", noted)
+    return bondchain.ground_state(*arguments, progress=False), depths
+
+
+def test_a_second_start_that_agrees_at_a_glance_is_not_watched(monkeypatch):
+    dimers = [f"{1 if at % 2 == 0 else 0.5} {p}{at} {p}{at + 1}" for at in range(11) for p in "XY"]
+    result, (first, second) = jobs_of_search(monkeypatch, dimers, 32, "01" * 6)
+    assert result.converged and second < 0.8 * first
+
+
+def test_a_second_start_that_differs_at_a_glance_is_watched_before_the_verdict(monkeypatch):
+    ferromagnet = [f"-1 Z{at} Z{at + 1}" for at in range(9)] + [f"0.2 X{at}" for at in range(10)]
+    with pytest.warns(UserWarning, match="different states"):
+        result, depths = jobs_of_search(monkeypatch, ferromagnet, 16, "0" * 10)
+    assert not result.converged and depths[1] < depths[0] and len(depths) > 2

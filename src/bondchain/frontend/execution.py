@@ -22,6 +22,7 @@ from typing import IO, Any, cast
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from bondchain.circuit.models.model import SpinModel
 from bondchain.client import Client
 from bondchain.errors import BadInput, Conflict, Corrupt, RunFailed, Unreachable
 from bondchain.frontend.display import Display, describe_last_checkpoint
@@ -79,6 +80,7 @@ CLUSTER_POINT_S = 7e-4  # For each point of a series, at least: journal/readout/
 CLUSTER_SITE_S, MOST_SITES_S = 4e-6, 2.0
 SMALLEST_GATE_S = 4e-6
 COOLING_PATIENCE_S = 30.0  # Its pace is steady and its bonds stay small, so only more threads would help it.
+MOST_COOLED_ENTRIES = 2**22  # Of a start state. A larger one's memory is watched.
 SENDING_S = 2.3e-7  # For each entry of a start state. See journal/readout/held-states.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 TELL_OF_OUTAGE_S = 20.0
@@ -241,6 +243,14 @@ def _points_s(job: JobDescription, program: Program) -> float:
     count = len(series_layers(job.request, program.header))
     sites_s = 0.0 if job.ladder else min(CLUSTER_SITE_S * program.site_count * count, MOST_SITES_S)
     return CLUSTER_POINT_S * count + sites_s
+
+
+def _may_use_own_threads(job: JobDescription) -> bool:
+    """Not from a state, unless it is only cooled further: that takes no more memory than to cool bits."""
+    if not (start := job.start_survey):
+        return not job.bra
+    is_cooled = isinstance(job.circuit, SpinModel) and job.circuit.cools and not job.bra
+    return is_cooled and start.entry_count <= MOST_COOLED_ENTRIES
 
 
 class _TooSlow(Exception):
@@ -506,7 +516,7 @@ class Execution:
                 self._show_sites(self._gates_before + own_done, gate_count, sites)
 
         with _checked(self._compiled.path) as file:
-            if listed is None and patience_s < math.inf and not (job.start_state or job.bra):
+            if listed is None and patience_s < math.inf and _may_use_own_threads(job):
                 program = Program(file)
                 patience_s += _points_s(job, program)
                 count = threads or usable_cores()

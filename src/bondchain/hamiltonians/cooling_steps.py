@@ -6,12 +6,15 @@ valleys to be caught in, and no mirror or other symmetry but those of the start 
 
 Imaginary time spreads a particle only as the root of the time. So each further start is *stirred* first,
 in real time, which carries a particle along the whole chain. A kick then gives each qubit a phase of its own.
+
+A further start need not come to rest, if it only comes near the first. So it has nearly all its time in steps
+of second order, at a third of the cost, and ends in a *glance*. Only if it then differs is it watched.
 """
 
 import math
 from collections.abc import Iterable
 from itertools import accumulate
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -26,10 +29,20 @@ from bondchain.results.cooling import energy_scale
 ROUGH_ANGLE, LONG_ANGLE, SHORT_ANGLE = 0.75, 1.6, 0.75  # Of a step: of second order, and then of fourth.
 WATCHED_SHARE = 0.36  # Of a job, in long steps.
 LAST_ANGLE = 6.0  # Of all short steps.
-MIXING_SHARE = 0.25  # Of the steps of second order.
+GLANCE_ANGLE, GLANCE_LAST_ANGLE = 9.6, 1.5  # In long steps, and in short ones.
+MIXING_SHARE = 0.25  # Of the rest of a job, which is not watched.
 FIELD_SHARE = 0.02  # Of the energy scale.
 STIRRING_ANGLE = 2.4  # Of a step. On a chain, each of its gates then moves a particle on 7 times in 8.
 KICK_ANGLE = math.pi / 2 / FIELD_SHARE
+
+
+class Plan(NamedTuple):
+    """The steps of one job."""
+
+    angle: float
+    is_rough: bool  # Before it is watched, its steps are of second order.
+    is_glance: bool = False
+    is_only_watched: bool = False  # It follows a glance.
 
 
 def parts_for(terms: PauliSum, qubit_count: int, attempt: int) -> list[PauliSum]:
@@ -47,28 +60,29 @@ def parts_for(terms: PauliSum, qubit_count: int, attempt: int) -> list[PauliSum]
     return [terms, [(weight / own_scale * scale, string) for weight, string in flips], fields]
 
 
-def steps_for(angle: float, scale: float, is_rough: bool, mixes: bool, stirring_steps: int) -> dict[str, Any]:
+def steps_for(plan: Plan, scale: float, mixes: bool, stirring_steps: int) -> dict[str, Any]:
     """The fields of a model. Its readings are those that results/cooling.py expects."""
 
     def ramps(formula: Array, whole: float, longest: float) -> Array:
         count = math.ceil(whole / longest)
-        return np.tile(formula * whole / count / scale, count)
+        return np.tile(formula * whole / max(count, 1) / scale, count)
 
     def drives_of(counts: Iterable[int], rows: Iterable[list[float]]) -> list[list[float]]:
         return [row for count, row in zip(counts, rows, strict=True) for _ in range(count)]
 
     stirring = np.tile(SECOND_ORDER * STIRRING_ANGLE / scale, stirring_steps + bool(stirring_steps))
-    interval = ramps(FOURTH_ORDER, WATCHED_SHARE * angle / 3, LONG_ANGLE)
-    first = (SECOND_ORDER, ROUGH_ANGLE) if is_rough else (FOURTH_ORDER, LONG_ANGLE)
-    rough = ramps(first[0], (1 - WATCHED_SHARE) * angle, first[1])
-    last = ramps(FOURTH_ORDER, LAST_ANGLE, SHORT_ANGLE)
+    watched, rest = WATCHED_SHARE * plan.angle, (1 - WATCHED_SHARE) * plan.angle * (not plan.is_only_watched)
+    interval = ramps(FOURTH_ORDER, (GLANCE_ANGLE if plan.is_glance else watched) / 3, LONG_ANGLE)
+    first = (SECOND_ORDER, ROUGH_ANGLE) if plan.is_rough else (FOURTH_ORDER, LONG_ANGLE)
+    rough = ramps(first[0], rest, first[1])
+    mixing_count = 2 * math.ceil(MIXING_SHARE * len(rough) / 2) * mixes
+    last = ramps(FOURTH_ORDER, GLANCE_LAST_ANGLE if plan.is_glance else LAST_ANGLE, SHORT_ANGLE)
+    if plan.is_glance:
+        saved = watched + LAST_ANGLE - GLANCE_ANGLE - GLANCE_LAST_ANGLE
+        rough = np.append(rough, ramps(SECOND_ORDER, saved, ROUGH_ANGLE))
     parts = [np.concatenate([stirring, rough, interval]), interval, interval, last]
     lengths, readings = np.concatenate(parts).tolist(), [0, *accumulate(map(len, parts))]
-    counts = [
-        2 * stirring_steps,
-        2 * bool(stirring_steps),
-        2 * math.ceil(MIXING_SHARE * len(rough) / 2) * mixes,
-    ]
+    counts = [2 * stirring_steps, 2 * bool(stirring_steps), mixing_count]
     mixing, kick, cooling = [0.0, 1.0, 1.0], [0.0, 0.0, KICK_ANGLE / STIRRING_ANGLE], [1.0, 0.0, 0.0]
     drives = drives_of([*counts, len(lengths) - sum(counts)], [mixing, kick, mixing, cooling])
     times = tuple(math.fsum(lengths[:at]) for at in readings)

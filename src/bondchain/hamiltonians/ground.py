@@ -20,7 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.keywords import keywords_in_errors
 from bondchain.frontend.overlap import overlap
-from bondchain.hamiltonians.cooling_steps import ROUGH_ANGLE, parts_for, steps_for
+from bondchain.hamiltonians.cooling_steps import ROUGH_ANGLE, Plan, parts_for, steps_for
 from bondchain.hamiltonians.jobs import (
     NOT_SUPPORTED,
     Call,
@@ -52,6 +52,7 @@ SAME_STATE, OTHER_STATE = 1e-5, 1e-2
 NEARLY_SAME_STATE, CLEAR_GAP = 1e-4, 3
 # A higher start is still on its way if it has so many times the best one's variance, or the steps' own.
 RESTLESS, VARIANCE_OF_STEPS = 100, 1e-10
+FAR_ABOVE = 0.1  # In units of the energy scale. Rough steps cannot swap two levels that are so far apart.
 _CLOSE_LEVELS = (
     "Not converged: two starts led to this energy, but to different states. The lowest level is degenerate, "
     "or the gap is tiny beside the largest weight. Split the levels by a field, or cool for longer."
@@ -111,7 +112,7 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
 class _Start:
     job: JobDescription
     attempt: int  # How many starts came before it.
-    plans: list[tuple[float, bool]]  # Of the jobs that it may yet have: the angle, and whether it is rough.
+    plans: list[Plan]  # Of the jobs that it may yet have.
     result: Result = dataclasses.field(init=False)
     doubts: Doubts | None = None  # None unless its last job has run to its end.
 
@@ -142,10 +143,12 @@ class _Search:
         self._is_long = usual >= 3 * LEAST_ANGLE and not (time or call.is_only_job)
         self._names_a_sector = str(call.options.get("start_bits")) not in ("", "None")
         plans = _plans(angle, not job.start_state, self._is_long)
+        self._may_glance = False
         self._best = _Start(job, 0, plans[:1] if time else plans)
 
     def run(self) -> Jobs:
         yield from self._cool(self._best)
+        self._may_glance = self._has_relaxed_at_once()
         while self._best.should_go_on:
             yield from self._cool(self._best)
         if not (self._best.has_settled and self._sector.holds(self._best.result.state)):
@@ -183,15 +186,15 @@ class _Search:
             "add terms that are constant in that sector, and make the others higher.",
         )
 
-    def _cool(self, start: _Start) -> Generator[JobDescription, Result]:
-        """Runs its next job."""
-        (angle, is_rough), stirring_steps = start.plans.pop(0), 0
+    def _cool(self, start: _Start, plan: Plan | None = None) -> Generator[JobDescription, Result]:
+        """Runs this job, or else its next."""
+        plan, stirring_steps = plan or start.plans.pop(0), 0
         is_first = start.job is self._job
         if is_first and start.attempt:
             far = math.ceil(STIRRING_PER_QUBIT * self._qubit_count) * self._sector.is_constrained
             stirring_steps = LEAST_STIRRING + far + start.attempt
         mixes = is_first and bool(start.attempt or not start.job.start_state)
-        fields = steps_for(angle, self._scale, is_rough, mixes, stirring_steps)
+        fields = steps_for(plan, self._scale, mixes, stirring_steps)
         fields["parts"] = parts_for(self._terms, self._qubit_count, start.attempt)
         job = with_model(
             start.job, next(self._numbers), cools=True, forbidden=self._sector.forbidden, **fields
@@ -205,12 +208,13 @@ class _Search:
     def _agrees(self, other: _Start) -> Generator[JobDescription, Result, bool]:
         """Cools the other start, and maybe both, until they have one state or never will."""
         best, before = self._best, math.inf
-        yield from self._cool(other)
+        if not self._may_glance:
+            yield from self._cool(other)
+        elif (yield from self._agrees_at_a_glance(other)):
+            return best.has_settled
         while other.doubts is not None and best.doubts is not None:
-            infidelity, excess = _infidelity(best.result, other.result), _energy(other) - _energy(best)
-            is_decaying = excess * self._angle > CLEAR_GAP * self._scale * infidelity
-            of_the_cap = (_variance(best) + _variance(other)) / self._scale**2
-            if infidelity <= (NEARLY_SAME_STATE if is_decaying else SAME_STATE) + of_the_cap:
+            infidelity = _infidelity(best.result, other.result)
+            if infidelity <= self._most_infidelity(other, infidelity, _variance(other)):
                 return best.has_settled
             if not (other.should_go_on or (other.plans and self._is_restless(other))):
                 is_hopeful = infidelity < min(OTHER_STATE, before / 2)
@@ -222,6 +226,42 @@ class _Search:
             if other.plans:
                 yield from self._cool(other)
         return False
+
+    def _has_relaxed_at_once(self) -> bool:
+        """Whether the first job's energy stood still a third of the way from its rough steps to its last."""
+        if self._best.doubts is None or self._job.start_state or not (series := self._best.result.series):
+            return False
+        _, first, _, third, _ = series.energy.tolist()
+        return bool(abs(first - third) < MOST_FALL * self._scale * self._qubit_count)
+
+    def _agrees_at_a_glance(self, other: _Start) -> Generator[JobDescription, Result, bool]:
+        """If it does not, its last job has been watched, so that its doubts count."""
+        angle, may_be_short = other.plans.pop(0).angle, self._is_long
+        watched = Plan(angle, is_rough=False, is_only_watched=True)
+        while True:
+            yield from self._cool(other, Plan(angle, is_rough=True, is_glance=True))
+            if other.doubts is None:
+                return False
+            # What rough steps have left adds to the variance, and must not pass for the cap's.
+            variance = min(_variance(other), _variance(self._best))
+            infidelity = _infidelity(self._best.result, other.result)
+            if infidelity <= self._most_infidelity(other, infidelity, variance):
+                return True
+            excess = self._excess_of(other)
+            if other.plans and excess > FAR_ABOVE * self._scale and self._is_restless(other):
+                watched = watched._replace(angle=(angle := other.plans.pop(0).angle))
+            elif may_be_short and infidelity < OTHER_STATE and self._is_decaying(other, infidelity):
+                angle, may_be_short = LEAST_ANGLE, False
+            else:
+                yield from self._cool(other, watched)
+                return False
+
+    def _is_decaying(self, other: _Start, infidelity: float) -> bool:
+        return (_energy(other) - _energy(self._best)) * self._angle > CLEAR_GAP * self._scale * infidelity
+
+    def _most_infidelity(self, other: _Start, infidelity: float, variance: float) -> float:
+        of_the_cap = (_variance(self._best) + variance) / self._scale**2
+        return (NEARLY_SAME_STATE if self._is_decaying(other, infidelity) else SAME_STATE) + of_the_cap
 
     def _is_restless(self, other: _Start) -> bool:
         """Above a gap, the energy stands nearly still until two excitations meet. The variance shows them."""
@@ -240,10 +280,10 @@ class _Search:
         return with_fields(result, converged=not doubt, warnings=warnings)
 
 
-def _plans(angle: float, is_rough: bool, is_long: bool) -> list[tuple[float, bool]]:
+def _plans(angle: float, is_rough: bool, is_long: bool) -> list[Plan]:
     """A long chain gets a short job first, as with a gap it needs no more."""
-    doubled = [(angle * 2**at, is_rough and not at) for at in range(MOST_DOUBLINGS + 1)]
-    return [(LEAST_ANGLE, is_rough)] * is_long + doubled
+    doubled = [Plan(angle * 2**at, is_rough and not at) for at in range(MOST_DOUBLINGS + 1)]
+    return [Plan(LEAST_ANGLE, is_rough)] * is_long + doubled
 
 
 def _energy(start: _Start) -> float:
