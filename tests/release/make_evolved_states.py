@@ -1,4 +1,4 @@
-"""Make data/37afcbba-evolved.tar.xz: states that `evolve` and `run` saved before states noted a step's error.
+"""Make data/37afcbba-evolved.tar.xz: states that were saved before states noted the error of a time step.
 
     .venv/bin/python -m tests.release.make_evolved_states PYTHON_OF_37afcbba
 
@@ -19,6 +19,7 @@ options = dict(cutoff=0, progress=False)
 bondchain.evolve({ISING}, {TIME}, 4, save_state="evolved", **options)
 with open("evolved.pickle", "wb") as file:
     pickle.dump(bondchain.evolve({ISING}, {TIME}, 4, keep_state=True, **options), file)
+bondchain.ground_state({ISING}, 4, save_state="ground", progress=False)
 circuit = qiskit.QuantumCircuit(4)
 for _ in range(30):
     circuit.rx(0.3, range(4)), circuit.rzz(0.3, range(3), range(1, 4))

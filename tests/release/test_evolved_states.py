@@ -36,6 +36,7 @@ def test_bars_count_the_steps_of_an_earlier_releases_evolution(tmp_path, how):
 def test_other_states_are_not_charged_for_such_steps(tmp_path):
     unpack("37afcbba-evolved", tmp_path)
     assert read(tmp_path / "of-circuit").errors.max() < 1e-8
+    assert read(tmp_path / "ground").errors.max() < 1e-8
     commuting = ["X0 X1", "X2 X3"]
     options = {"cutoff": 0, "progress": False}
     bondchain.evolve(commuting, range(1, 30), 4, save_state=tmp_path / "exact", **options)

@@ -151,11 +151,16 @@ def read_layer_and_indices(file: IO[bytes]) -> tuple[int, ...]:
     return int(table["layer"].max(initial=0)), *table["index"].tolist()
 
 
-def gates_before_last_run(file: IO[bytes]) -> float:
-    """The most that a site of this shard has had. 0 if a run has written it, and not a `State`."""
+def gates_of_evolution(file: IO[bytes], may_be_cooled: bool) -> float:
+    """The most that a site of this shard has had, if an earlier release's `evolve` may have saved it.
+
+    That reset the clocks, as any `State` does. A ground state has had its losses cleared too.
+    """
     with zipfile.ZipFile(file) as shard:
         table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
     if "earlier_gates" not in (table.dtype.names or ()) or table["clock"].any():
+        return 0.0
+    if may_be_cooled and not table["discarded_amplitude"].any():
         return 0.0
     return float(np.nan_to_num(table["earlier_gates"]).max(initial=0))
 

@@ -31,7 +31,7 @@ from bondchain.mps.site import (
     ERRORS,
     SHARD_PATTERN,
     Site,
-    gates_before_last_run,
+    gates_of_evolution,
     has_had_warm_gates,
     may_be_raw,
     may_hide_warm_gates,
@@ -317,8 +317,9 @@ def _label_in(file: IO[bytes], order: tuple[int, ...]) -> StateLabel:
     parent, made_by, spare, no_phase, end, error, places, past = texts
     ended = json.decode(end, type=End) if end else None
     compiler_error = json.decode(error or "0", type=Distance)
-    if ended and not counts_steps:  # So an earlier `evolve` saved its state, and so did any `State`.
-        compiler_error = passed_on(compiler_error, of_earlier_steps(gates_before_last_run(file)))
+    if ended and not counts_steps:
+        gate_count = gates_of_evolution(file, may_be_cooled="was_read_locally" not in past)
+        compiler_error = passed_on(compiler_error, of_earlier_steps(gate_count))
     layout = json.decode(places or ("null" if made_by else "[]"), type=tuple[int, ...] | None)
     return StateLabel(
         order, parent, made_by, bool(spare), bool(no_phase), ended, compiler_error, layout, past
