@@ -36,7 +36,7 @@ STIRRING_ANGLE = 2.4  # Of a step. On a chain, each of its gates then moves a pa
 KICK_ANGLE = math.pi / 2 / FIELD_SHARE
 
 
-class Plan(NamedTuple):
+class CoolingPlan(NamedTuple):
     """The steps of one job."""
 
     angle: float
@@ -60,7 +60,7 @@ def parts_for(terms: PauliSum, qubit_count: int, attempt: int) -> list[PauliSum]
     return [terms, [(weight / own_scale * scale, string) for weight, string in flips], fields]
 
 
-def steps_for(plan: Plan, scale: float, mixes: bool, stirring_steps: int) -> dict[str, Any]:
+def steps_for(plan: CoolingPlan, scale: float, mixes: bool, stirring_steps: int) -> dict[str, Any]:
     """The fields of a model. Its readings are those that results/cooling.py expects."""
 
     def ramps(formula: Array, whole: float, longest: float) -> Array:

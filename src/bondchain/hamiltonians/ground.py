@@ -20,7 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.keywords import keywords_in_errors
 from bondchain.frontend.overlap import overlap
-from bondchain.hamiltonians.cooling_steps import ROUGH_ANGLE, Plan, parts_for, steps_for
+from bondchain.hamiltonians.cooling_steps import ROUGH_ANGLE, CoolingPlan, parts_for, steps_for
 from bondchain.hamiltonians.jobs import (
     NOT_SUPPORTED,
     Call,
@@ -112,7 +112,7 @@ def cooling_jobs(call: Call, time: Any = None) -> Jobs:
 class _Start:
     job: JobDescription
     attempt: int  # How many starts came before it.
-    plans: list[Plan]  # Of the jobs that it may yet have.
+    plans: list[CoolingPlan]  # Of the jobs that it may yet have.
     result: Result = dataclasses.field(init=False)
     doubts: Doubts | None = None  # None unless its last job has run to its end.
 
@@ -186,7 +186,7 @@ class _Search:
             "add terms that are constant in that sector, and make the others higher.",
         )
 
-    def _cool(self, start: _Start, plan: Plan | None = None) -> Generator[JobDescription, Result]:
+    def _cool(self, start: _Start, plan: CoolingPlan | None = None) -> Generator[JobDescription, Result]:
         """Runs this job, or else its next."""
         plan, stirring_steps = plan or start.plans.pop(0), 0
         is_first = start.job is self._job
@@ -237,9 +237,9 @@ class _Search:
     def _agrees_at_a_glance(self, other: _Start) -> Generator[JobDescription, Result, bool]:
         """If it does not, its last job has been watched, so that its doubts count."""
         angle, may_be_short = other.plans.pop(0).angle, self._is_long
-        watched = Plan(angle, is_rough=False, is_only_watched=True)
+        watched = CoolingPlan(angle, is_rough=False, is_only_watched=True)
         while True:
-            yield from self._cool(other, Plan(angle, is_rough=True, is_glance=True))
+            yield from self._cool(other, CoolingPlan(angle, is_rough=True, is_glance=True))
             if other.doubts is None:
                 return False
             # What rough steps have left adds to the variance, and must not pass for the cap's.
@@ -280,10 +280,10 @@ class _Search:
         return with_fields(result, converged=not doubt, warnings=warnings)
 
 
-def _plans(angle: float, is_rough: bool, is_long: bool) -> list[Plan]:
+def _plans(angle: float, is_rough: bool, is_long: bool) -> list[CoolingPlan]:
     """A long chain gets a short job first, as with a gap it needs no more."""
-    doubled = [Plan(angle * 2**at, is_rough and not at) for at in range(MOST_DOUBLINGS + 1)]
-    return [Plan(LEAST_ANGLE, is_rough)] * is_long + doubled
+    doubled = [CoolingPlan(angle * 2**at, is_rough and not at) for at in range(MOST_DOUBLINGS + 1)]
+    return [CoolingPlan(LEAST_ANGLE, is_rough)] * is_long + doubled
 
 
 def _energy(start: _Start) -> float:
