@@ -1,6 +1,6 @@
 # Ground states by imaginary time
 
-Later work: [second-start.md](second-start.md) and [sectors.md](sectors.md).
+Later work: [second-start.md](second-start.md), [glance.md](glance.md) and [sectors.md](sectors.md).
 
 **The problem.** A quench needed a start from another program, whose DMRG took seven times as long as the quench.
 
