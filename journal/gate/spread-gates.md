@@ -2,7 +2,7 @@
 
 **The problem.** [Groups](../network/groups.md) need a gate whose owner holds only headers, whose parts read what other parts have left, and whose bits are the whole gate's.
 [Lending's arithmetic](loans.md) had the parts, but its owner cut every request out of whole sites, checked every answer against them, and put the new sites together.
-This entry is about `mps/spread/`, `kernel/part.c`, `kernel/script.c` and `kernel/placing.c`.
+This entry is about `mps/spread/`, `kernel/part.c`, `kernel/script.c` and `kernel/placing.c`. The pieces of the merge, and who finds which vectors, [have changed since](overlapping-stages.md).
 
 ## The design
 

@@ -3,6 +3,7 @@
     Compute ──> fetching ──> steps ──> Weighed ... WriteParts ──> steps ──> Written: its bundles stay here
                    └───────────┴─────────┴─────────────┴────────────┴──> Drop: it goes, with all that it wrote
 
+Once it is weighed, `FindSheaves` says which vectors it is to find, before the choice or after it.
 Each step is a task that names its run and its gate, so a failure is blamed as that of a whole gate would be.
 """
 
