@@ -71,7 +71,8 @@ Two more cases were timed in turn, at f9fd4399 and 778062be, also with equal dig
 In every second layer a gate has two large components and two of half their cost, which five machines cannot share evenly. Replayed at 2.2 Gbit/s, those gates take 20 to 23 s and the others 17 to 18.
 
 **The last part is now a whole one, on real machines.** In five gates that we read, at 99939bb1, slices mostly began within 1.3 s and ended after 18 to 23 s. But in four of them one whole part ended last, after 22 to 26 s.
-Three of those had merged until 9 to 11 s, with gaps between their pieces. The dealer should price their fetching higher, or their streams should go first. Neither was tried.
+Two of those waited until 9.5 s for one slow holder, which sent 230 MB to each of three readers, when all other blocks had come in 3 s. A third was receiving 1 GB of gathers beside its blocks.
+A bundle has only one holder, so a reader cannot go round it. The dealer takes all links for equal.
 
 ## Tests
 
