@@ -4,7 +4,7 @@
 
 [On 96 machines](../testing/one-charge-on-96-machines.md), waiting for the slowest gate of each layer cost about 550 s, and four losses 390 s. We blamed hosts that rob single machines, and checkpoints that give way to gates.
 
-**Little of the 550 s is the slow members'. What two runs on 24 machines showed in their place is a shoulder of the chain.** No change below was timed by itself on real machines.
+**Little of the 550 s is the slow members'. What two runs on 24 machines showed in their place is a shoulder of the chain.** No change below was timed by itself on real machines, but [all together were](#on-real-machines).
 
 ## What a slow member costs
 
@@ -32,7 +32,7 @@ So a robbed member costs 2 to 5%, and a missing one 13%. Even one at half speed 
 Beside the gates at the cap there is one of a quarter of their cost. The planner left it to a lone owner, at 0.82 of a group's time. On real machines its site was first gathered (3.4 s), the gate took 20.8 s, and five machines then read the site through that one link.
 The neighbouring group's next gate took 25 s for 21. So layers took 24.5 s, where the gates of the other groups took 19.5 s and were 2.5 s apart.
 
-A lone owner beside groups is now charged three crossings, and not one. The plan for those 24 machines goes from groups of 1, 5, 6, 6, 5, 1 to 1, 5, 6, 5, 5, 2, and that for 96 likewise. We expect a tenth.
+A lone owner beside groups is now charged three crossings, and not one. The plan for those 24 machines goes from groups of 1, 5, 6, 6, 5, 1 to 1, 5, 6, 5, 5, 2, and that for 96 likewise.
 
 ## Checkpoints
 
@@ -41,19 +41,34 @@ In the same runs a commit came 16 to 22 s after the slowest gate of its layer.
 | Seen | Change | Expected |
 |---|---|---|
 | The same two nodes gathered both sites of a gate, as no other pair was far enough apart. That took up to 15 s | In a group of four or more, each site has half of the nodes, or a partner outside | Half the bytes on each of those links and cores |
-| All spread sites were safe after 5 s, but a lone owner's copy gave way for 12 and 19 s, at times to gathers | The last few copies give way to nothing | Commits about 10 s sooner |
+| All spread sites were safe after 5 s, but a lone owner's copy gave way for 12 and 19 s, at times to gathers | The last few copies give way to nothing | Commits up to 10 s sooner |
 | The first checkpoint after a restart was two layers on | It is named with the attempt, one layer on, if a layer takes half an interval | A layer sooner. That matters only to a loss within that layer |
 
-The simulator's groups have no lone owners and few small writers, so it shows only that these cost nothing: `tests.simulation.large_losses`, with checkpoints as often as on 96 machines.
+The simulator's chains have no lone owners, and its groups of five have links to spare. So it shows only that these changes are sound and cost nothing: `tests.simulation.large_losses`, with checkpoints as often as on 96 machines.
 
 | Simulated seconds of gates; layers unsaved | 71eedc1b | Now | With a lead of three layers | ... and three checkpoints pending |
 |---|---|---|---|---|
 | 16 pairs, 30 layers, 5 Gbit/s | 789; 1.6 | 788; 1.6 | 797; 1.7 | 791; 1.6 |
 | The same with three losses | 964; 1.3 | 970; 1.2 | 970; 1.3 | 965; 1.2 |
 | 6 groups of five, 24 layers, 4 Gbit/s | 1,628; 0.7 | 1,628; 0.7 | | |
+| 19 groups of five, 14 layers, five losses | Not run | 1,243; 0.6 | | |
 
 **Our wrong guess was again the horizon** (8c7d4fbb, reverted). Owners are seen to wait at it, but they are those that lead. With 18 groups, 50 layers and gates that scatter by 10 to 25%, a lead of two costs at most 1% against any other.
 That scatter itself makes a layer 9 to 27% longer than the median gate, whatever the lead.
+
+## On real machines
+
+These are single runs of 36 qubits on the same 24 machines, with no loss. The second also has other changes, to a gate's stages and to its pages, so its gain is not this file's alone.
+
+| | 71eedc1b | With these changes |
+|---|---|---|
+| The whole job | 260 s | 222 s |
+| Layers 24 to 29, on average | 29.5 s | 23.1 s |
+| From the slowest gate of a layer to its commit | 18, 25 and 20 s | 17, 18, 19 and 17 s |
+
+**So commits gained 3 s, and not the 10 that we expected.** What is left is the gather at the slowest site (11 s), and the write (5 s).
+
+Over five such runs, a gate took about 1 s longer if its sites were being gathered. With a loss every 450 s and layers of 21 s, saving each layer then costs 7%, and so does saving every second. So the interval stays.
 
 ## What stands in the way
 
