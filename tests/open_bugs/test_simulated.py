@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from bondchain.protocol.leader.commands import Cancel, Declare
+from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.leader.status import job_status
 from bondchain.protocol.run.chain import RunController
 from bondchain.readout.request import Request
@@ -15,9 +15,7 @@ from tests.simulation.harm.poison import Poison, Poisoner
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
-from tests.simulation.promises.other_stores import work_of
 from tests.simulation.test_blame import begin
-from tests.simulation.test_saving import switch_on
 from tests.simulation.test_stalls import cut_the_workers_apart
 
 open_bug = partial(open_bug, raises=StillThere)
@@ -28,25 +26,6 @@ def comes_true(cluster, condition, within_s):
     while not condition() and cluster.world.now_s < deadline_s:
         cluster.world.run_for(0.1)
     return condition()
-
-
-@open_bug("a deletion spares only what a disk in reach has shown")
-def test_deleting_under_a_backup_leaves_a_newer_result_that_no_disk_in_reach_has_shown():
-    with swaps("a series", keep_state=True) as told:
-        cluster, holders = told.cluster, ["m1", "m2"]
-        told.save_more(1)
-        told.suspend()
-        backup, old_disk = told.back_up(), cluster.machines["m0"].volume.image()
-        told.finish()
-        result = [name for name in cluster.saved.copies if "/input/" not in name]
-        told.put_back(backup, is_restored=False, away=cluster.machines)
-        cluster.machines["m0"].volume.restore(old_disk)
-        switch_on(cluster, ["m0"])
-        told.delete()
-        switch_on(cluster, holders)
-        cluster.world.run_for(60)
-        only_in_the_trash = [name for name in result if not cluster.files(name)]
-        demand(not only_in_the_trash, only_in_the_trash)
 
 
 @open_bug("lists have no clock for standstills")
@@ -130,28 +109,3 @@ def test_a_kept_state_is_computed_again_if_its_replaced_disks_are_declared_gone_
             cluster.world.run_for(4)
             command(cluster, Declare(name, "serving"))
         demand(comes_true(cluster, lambda: cluster.run.attempt > 1, 120), cluster.status().warnings)
-
-
-@open_bug("a new leader sees no sign of the newer store")
-def test_cancelling_under_a_plain_copy_on_full_disks_leaves_the_newer_stores_work():
-    with swaps() as told:
-        cluster = told.cluster
-        told.save_more(1)
-        told.suspend()
-        backup = told.back_up()
-        told.save_more(2)
-        told.suspend()
-        work, newer = work_of(told.ledger), told.put_back(backup, is_restored=False)
-        cluster.world.run_for(10)
-        told.save_more(6)
-        told.suspend()
-        cluster.crash(cluster.leader())
-        cluster.world.run_for(10)
-        told.save_more(3)
-        told.suspend()
-        told.fill_disks_for(10)
-        command(cluster, Cancel(told.id))
-        told.fill_disks_for(10)
-        told.put_back(newer)
-        cluster.world.run_for(20)
-        demand(told.has(work) and not told.missing(), told.missing())
