@@ -62,7 +62,10 @@ def test_a_busy_link_is_called_slow_only_if_packets_and_bursts_both_keep_crawlin
     monkeypatch.setattr(link_meter, "start_thread", lambda _, work, *arguments: work(*arguments))
     meter = link_meter.LinkMeter(trust_of("a"))
     meter.link, meter._speeds_with = LinkSpeed(1e-4, 1e9), speeds_with
-    traffic = [link_meter.PacketFlow(10**5 if do_packets_crawl else 10**8, True), link_meter.PacketFlow(0, False)]
+    traffic = [
+        link_meter.PacketFlow(10**5 if do_packets_crawl else 10**8, True),
+        link_meter.PacketFlow(0, False),
+    ]
     for _ in range(20):
         clock.sleep(0.5)
         meter.see_packets(*traffic[:: -1 if is_inward else 1])

@@ -408,7 +408,9 @@ def _unanswered_links(reports: Reports) -> list[_Unanswered]:
     ]
 
 
-def _commonest_end(links: list[_Unanswered], reports: Reports, slow: Container[str] = ()) -> tuple[str, list[str]]:
+def _commonest_end(
+    links: list[_Unanswered], reports: Reports, slow: Container[str] = ()
+) -> tuple[str, list[str]]:
     """The node that most of these links have in common, and those at their other ends.
 
     Of two that tie, the likelier is one whose link is known to be `slow`, or that has no working link either.
