@@ -4,11 +4,12 @@ A gate on one qubit is as weak as its angle from the nearest Pauli, and one on t
 the nearest product of two gates. results/climb_estimates.py counts those that a cut can hide. Those
 that one qubit gets again and again may add up in full, as in a slow resonance, so they are counted apart.
 So is the weak part of a stronger gate, such as a faint hopping beside an interaction.
+But the first gates of a *ramp* count as its strongest, since those build on what they have made.
 results/weighted_sums.py counts only those on two qubits, once the others have been fused into them.
 """
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -19,50 +20,123 @@ from bondchain.mps.tensor import Array
 
 MATRICES_AT_ONCE = 2**14  # More would only take memory.
 QUBIT_ROWS = 2048  # On a longer chain qubits share a row, which errs on the safe side.
+PAIR_ROWS, _PAIR_STRIDE = 4093, 1031  # Likewise for pairs, by their first qubit and their distance.
+FIRST_GATES = 24  # A ramp has at most so many gates on a qubit in its weakest octave: those of one step.
+FIRST_QUBITS = 3  # And in disorder, at most so many qubits have a field in the weakest.
 WEAK_PART = 1 / 8  # Of a gate's angle. A larger part is as weak as the gate itself.
+_ONES = np.array([0, 1, 1, 2])
 _PAULIS = np.array([[[1, 0], [0, 1]], [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
 
 
 def turns_by_octave(operations: Operations, options: CompileOptions) -> Array | float:
-    """Column k has sums of the gates' angles from 2⁻ᵏ up to twice that. Smaller ones are rounding.
+    """As [kind, qubit, k]: the sums of the gates' angles from 2⁻ᵏ up to twice that. Less is rounding.
 
-    Row 0 is of all gates, and each other of one qubit's. The parts of a circuit can be added up.
+    The kinds are gates on one qubit, gates on two, and how far either changes the count of ones.
+    The parts of a circuit can be added up.
     """
     if not options.notes_turns:
         return 0.0
-    return np.asarray(_of_gates(operations, 1, _from_pauli) + _of_gates(operations, 2, _from_product))
+    kinds = (1, _from_pauli), (2, _from_product), (1, _from_flip_or_phase), (2, _of_other_counts)
+    of_one, of_two, *changes = (_Turns.of(operations, *kind).by_qubit() for kind in kinds)
+    return np.array([of_one, of_two, sum(changes)])
 
 
 def turns_for_header(unfused: Array | float, fused: Operations, options: CompileOptions) -> dict[str, Any]:
     """Strong gates that nearly cancel are weak once they are fused."""
     found: dict[str, Array] = {}
     if options.notes_turns or options.notes_pair_turns:
-        of_pairs = _of_gates(fused, 2, _from_product)
-        found["pair_turns"] = np.trim_zeros(of_pairs[1:].max(axis=0), "b")
+        of_pairs = _Turns.of(fused, 2, _from_product)
+        found["pair_turns"] = np.trim_zeros(of_pairs.by_qubit().max(axis=0), "b")
         if options.notes_turns:
-            of_all = of_pairs + _of_gates(fused, 1, _from_pauli)
-            of_all[1:] += _of_gates(fused, 2, _of_weak_part)[1:]
-            turns = np.maximum(unfused, of_all)
-            found |= {"turns": turns[0], "repeated_turns": turns[1:].max(axis=0)}
+            now = [each.without_ramps().by_qubit() for each in (_Turns.of(fused, 1, _from_pauli), of_pairs)]
+            weak_parts = _Turns.of(fused, 2, _of_lesser_part).without_ramps().far_below(of_pairs).by_qubit()
+            before = _as_they_count(*unfused) if isinstance(unfused, np.ndarray) else now
+            found["turns"] = np.maximum(*((one + two / 2).sum(axis=0) for one, two in (before, now)))
+            found["repeated_turns"] = np.maximum(np.add(*before), np.add(*now) + weak_parts).max(axis=0)
     return {name: tuple(float(f"{each:.2g}") for each in own) for name, own in found.items()}
 
 
-def _of_gates(operations: Operations, width: int, shares_of: Callable[[Array], Array]) -> Array:
-    """Of those on so many qubits. `shares_of` gives the share of a matrix's weight that is its turn."""
-    rows = operations.rows[np.count_nonzero(operations.rows[:, :2] != NONE, axis=1) == width]
-    counts = np.bincount(rows[:, 2])
-    used, angles = np.flatnonzero(counts), np.zeros(len(counts))
-    for part in np.split(used, range(MATRICES_AT_ONCE, len(used), MATRICES_AT_ONCE)):
-        some = part[operations.matrices[part].any(axis=(1, 2))]  # An event's matrix is zero.
-        angles[some] = 2 * np.arcsin(np.sqrt(shares_of(operations.matrices[some]).clip(0, 1)))
-    octaves = np.ceil(-np.log2(angles.clip(2.0**-TURN_OCTAVES, 1)) - 1e-6).astype(np.int32)
-    sums = np.zeros((1 + QUBIT_ROWS, TURN_OCTAVES + 1))
-    sums[0] = np.bincount(octaves, angles * counts, TURN_OCTAVES + 1)
-    for qubits in rows[:, :width].T:
-        places = (1 + qubits % QUBIT_ROWS) * (TURN_OCTAVES + 1) + octaves[rows[:, 2]]
-        found = np.bincount(places, angles[rows[:, 2]])
-        sums.reshape(-1)[: len(found)] += found
-    return sums[:, :TURN_OCTAVES]
+def _as_they_count(of_one: Array, of_two: Array, changes: Array) -> list[Array]:
+    """A field makes no pair by itself. One that is weak only by chance, as in disorder, is like the others.
+
+    So is any on a qubit whose gates all keep the count of ones: it opens no way that was closed.
+    """
+    of_one, of_two = (_moved(each, _tops_of_ramps(_counts(each), FIRST_GATES)) for each in (of_one, of_two))
+    of_one = _moved(of_one, _tops_of_ramps(np.count_nonzero(of_one, axis=0)[None], FIRST_QUBITS))
+    return [of_one * changes.any(axis=1, keepdims=True), of_two]
+
+
+class _Turns(NamedTuple):
+    """Of gates on equally many qubits. Each array is by gate."""
+
+    qubits: Array
+    angles: Array
+    octaves: Array
+
+    @classmethod
+    def of(cls, operations: Operations, width: int, shares_of: Callable[[Array], Array]) -> "_Turns":
+        """`shares_of` gives the share of a matrix's weight that is its turn."""
+        rows = operations.rows[np.count_nonzero(operations.rows[:, :2] != NONE, axis=1) == width]
+        counts = np.bincount(rows[:, 2])
+        used, angles = np.flatnonzero(counts), np.zeros(len(counts))
+        for part in np.split(used, range(MATRICES_AT_ONCE, len(used), MATRICES_AT_ONCE)):
+            some = part[operations.matrices[part].any(axis=(1, 2))]  # An event's matrix is zero.
+            angles[some] = 2 * np.arcsin(np.sqrt(shares_of(operations.matrices[some]).clip(0, 1)))
+        octaves = np.ceil(-np.log2(angles.clip(2.0**-TURN_OCTAVES, 1)) - 1e-6).astype(np.int8)
+        angles, octaves = angles * (octaves < TURN_OCTAVES), octaves.clip(max=TURN_OCTAVES - 1)
+        return cls(rows[:, :width], angles[rows[:, 2]], octaves[rows[:, 2]])
+
+    def by_qubit(self) -> Array:
+        return np.asarray(sum(self._sums(each % QUBIT_ROWS, QUBIT_ROWS) for each in self.qubits.T))
+
+    def without_ramps(self) -> "_Turns":
+        """Each pair has a ramp of its own, so that a weak link does not pass for part of its neighbour's."""
+        first, last = self.qubits[:, 0].astype(np.int64), self.qubits[:, -1]
+        rows = (np.minimum(first, last) + _PAIR_STRIDE * abs(last - first)) % PAIR_ROWS
+        tops = _tops_of_ramps(_counts(self._sums(rows, PAIR_ROWS)), FIRST_GATES)
+        return self._replace(octaves=tops[rows, self.octaves])
+
+    def far_below(self, gates: "_Turns") -> "_Turns":
+        """Of these gates' parts, the weak ones."""
+        is_weak = np.maximum(self.angles, np.exp2(-self.octaves, dtype=float)) < WEAK_PART * gates.angles
+        return self._replace(angles=self.angles * is_weak)
+
+    def _sums(self, rows: Array, row_count: int) -> Array:
+        sums = np.bincount(rows * TURN_OCTAVES + self.octaves, self.angles, row_count * TURN_OCTAVES)
+        return sums.reshape(row_count, TURN_OCTAVES).astype(float)
+
+
+def _counts(sums: Array) -> Array:
+    """About how many gates they are of."""
+    return np.asarray(sums * np.exp2(np.arange(TURN_OCTAVES) - 0.5))
+
+
+def _moved(sums: Array, octaves: Array) -> Array:
+    np.add.at(moved := np.zeros(sums.shape), (np.arange(len(sums))[:, None], octaves), sums)
+    return moved
+
+
+def _tops_of_ramps(counts: Array, most_first: int) -> Array:
+    """For each [row, octave]: the octave at which its ramp ends, or else its own.
+
+    A ramp begins with a few gates, and has more and more of them in each stronger octave, with no jump.
+    A coupling that is always weak has all its gates in one octave, and a power law has most in the weakest.
+    """
+    tops, used = np.tile(np.arange(TURN_OCTAVES, dtype=np.int8), (len(counts), 1)), counts.any(axis=1)
+    counts = np.pad(counts[used], ((0, 0), (6, 0)))
+    is_passed, so_far = np.zeros((TURN_OCTAVES, len(counts)), bool), np.zeros(len(counts))
+    for octave in reversed(range(1, TURN_OCTAVES)):
+        own, stronger = counts[:, octave + 6], counts[:, octave : octave + 6]
+        far, near = stronger[:, :3].sum(axis=1), stronger[:, 3:].sum(axis=1)
+        is_rising = (np.count_nonzero(stronger, axis=1) >= 3) & (far > 1.5 * np.maximum(near, own))
+        begins = is_rising & (own <= most_first)
+        goes_on = (so_far > 0) & (own <= 3 * so_far) & (own < stronger[:, 4:].max(axis=1))
+        is_passed[octave] = begins | goes_on
+        so_far = (so_far + own) * is_passed[octave]
+    for octave in range(1, TURN_OCTAVES):
+        rows = np.flatnonzero(used)[is_passed[octave]]
+        tops[rows, octave] = tops[rows, octave - 1]
+    return tops
 
 
 def _from_pauli(matrices: Array) -> Array:
@@ -71,17 +145,24 @@ def _from_pauli(matrices: Array) -> Array:
     return np.asarray(np.sort(shares)[:, :-1].sum(axis=1))
 
 
+def _from_flip_or_phase(matrices: Array) -> Array:
+    return np.asarray((abs(matrices[:, 0, :2]) ** 2).min(axis=1))
+
+
+def _of_other_counts(matrices: Array) -> Array:
+    return _share(matrices * (_ONES[:, None] != _ONES))
+
+
 def _from_product(matrices: Array) -> Array:
     """The same for a product."""
     return _share(_less_a_product(_by_qubit(matrices)))
 
 
-def _of_weak_part(matrices: Array) -> Array:
-    """The same for a sum of two products, which any turn about one axis is. 0 unless it is far smaller."""
+def _of_lesser_part(matrices: Array) -> Array:
+    """The same for a sum of two products, which any turn about one axis is."""
     rest = _less_a_product(_by_qubit(matrices))
     of_part = _share(_less_a_product(rest))
-    of_part *= of_part < WEAK_PART**2 * _share(rest)
-    some = np.flatnonzero(of_part > 4.0**-TURN_OCTAVES)
+    some = np.flatnonzero((of_part > 4.0**-TURN_OCTAVES) & (of_part < WEAK_PART**2 * _share(rest)))
     of_part[some] = np.minimum(of_part[some], _of_second_coupling(matrices[some]))
     return of_part
 

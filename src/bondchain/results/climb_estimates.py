@@ -49,6 +49,9 @@ FAR_EXCESS = 2.6  # That power makes an estimate so many times the usual one, af
 # All rungs lose the same faint part of such a string again and again, for about so long a turn of the gates.
 REPEATING_ANGLE, MOST_REPEATS = 1.5, 8
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
+# Single cuts scatter, so a partner nearer than this ratio shows a stall only if its own partner agrees,
+TELLING_RATIO, SAME_CUT = 256, 0.05  # or if both have cut the same to within this share.
+LEAST_POWER, MOST_POWER = 0.25, 0.5  # The cuts along a chain of gates go as such a power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
 # Of the most that single precision can do on one bond. A cat state adds up 0.006 for each of its sites.
@@ -101,13 +104,23 @@ class Cutting(NamedTuple):
         has_smaller_bonds = self.widest <= FAR_ENOUGH * finer.cap or not finer.is_at_cap
         return self.threshold >= LEAST_RATIO * finer.threshold and has_smaller_bonds
 
-    def ratio_to(self, finer: "Cutting") -> float:
-        """That of their thresholds. Where a cap cuts too, the losses say what that amounts to."""
+    def ratio_to(self, finer: "Cutting", power: float = MOST_POWER) -> float:
+        """That of their thresholds. Where a cap cuts too, the losses say what that amounts to.
+
+        They go as this power of a threshold.
+        """
         given = self.threshold / finer.threshold
         if not ((self.is_at_cap or finer.is_at_cap) and finer.path):
             return given
-        seen = max((self.path / finer.path) ** 2, 1.01)
+        seen = max((self.path / finer.path) ** (1 / power), 1.01)
         return min(given, seen) if finer.is_at_cap else seen
+
+    def power_to(self, finer: "Cutting") -> float:
+        """It is below a half, as a lower threshold leaves more states, and so drops more at each gate."""
+        if self.is_at_cap or finer.is_at_cap or not (self.path and finer.path):
+            return MOST_POWER
+        power = math.log(self.path / finer.path, self.threshold / finer.threshold)
+        return min(max(power, LEAST_POWER), MOST_POWER)
 
 
 def _path_up_to(probes: Probes) -> float:
@@ -183,12 +196,12 @@ def _lower_by_rule(
 ) -> None:
     """Two rungs have only one change, which is both the `early` and the `late` one, and fits no exponent."""
     layers, cuttings = [reading.probes.layer for reading in late.readings], list(map(Cutting.by_layer, rungs))
-    pairs, (middle, fine) = (cuttings[:2], cuttings[-2:]), cuttings[-2:]
-    ratios = [tuple(first[each].ratio_to(second[each]) for first, second in pairs) for each in layers]
+    middle, fine = cuttings[-2:]
+    ratios = [_ratios([own[each] for own in cuttings]) for each in layers]
     exponents = [FAR_EXPONENT] * len(layers)
     if len(rungs) == 3:
         exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
-    of_points = list(_shared_losses(rungs[-2], rungs[-1], layers))
+    of_points = list(_shared_losses(rungs, layers))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -227,6 +240,11 @@ def _lower_by_rule(
                 found[at, own] = np.minimum(found[at, own], np.maximum(rest + added, heaviest))
 
 
+def _ratios(rungs: Sequence[Cutting]) -> tuple[float, float]:
+    """Of the first two, and of the last two."""
+    return rungs[0].ratio_to(rungs[1]), rungs[-2].ratio_to(rungs[-1], rungs[0].power_to(rungs[1]))
+
+
 def _probe_changes(comparison: Comparison) -> Array:
     """How far all probes together have moved, up to each point."""
     part = next(comparison.parts())
@@ -240,18 +258,18 @@ def _exponent(early_change: float, late_change: float, ratios: Sequence[float]) 
     return float(EXPONENTS[expected * late_change <= early_change + 1e-12].max(initial=EXPONENTS[0]))
 
 
-def _shared_losses(middle: Result, fine: Result, points: Sequence[int]) -> Iterator[_Shared]:
+def _shared_losses(rungs: Sequence[Result], points: Sequence[int]) -> Iterator[_Shared]:
     """At each of these layers. Nothing says where gates cut nothing, so a chain may go on anywhere."""
-    checks = [pair for pair in zip(fine.probes, middle.probes, strict=True) if pair[0].cuts and pair[1].cuts]
-    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in pair], float) for pair in checks]
-    layers, (paths, so_far) = [0, *(own.layer for own, _ in checks)], np.zeros((2, len(sums[0][0])))
+    checks = [own for own in zip(*(each.probes for each in rungs), strict=True) if all(p.cuts for p in own)]
+    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in own], float) for own in checks]
+    layers, (paths, so_far) = [0, *(own[-1].layer for own in checks)], np.zeros((2, len(sums[0][0])))
     waiting = deque(points)
-    for (probes, coarser), (first, stop), (before, now) in zip(
+    for check, (first, stop), (before, now) in zip(
         checks, pairwise(layers), pairwise([0 * sums[0], *sums]), strict=True
     ):
-        (own, other), cuts, cutting = now - before, unpack_cuts(probes.cuts), Cutting.of(fine, probes)
-        ratio = max(Cutting.of(middle, coarser).ratio_to(cutting), LEAST_RATIO)
-        stalled = own * (own > ratio**-STALLED_EXPONENT * other)
+        probes, cuttings = check[-1], list(map(Cutting.of, rungs, check))
+        own, cuts, cutting = now[-1] - before[-1], unpack_cuts(probes.cuts), cuttings[-1]
+        stalled = own * _have_stalled(now - before, cuttings)
         by_threshold = math.sqrt(cutting.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
         heaviest = np.maximum(cuts["heaviest_at_cap"], by_threshold)
         turns = None if site_total(probes, "inherited_amplitude").any() else probes.turns
@@ -267,6 +285,18 @@ def _shared_losses(middle: Result, fine: Result, points: Sequence[int]) -> Itera
         while waiting and waiting[0] <= stop:
             waiting.popleft()
             yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns, repeated)
+
+
+def _have_stalled(cuts: Array, rungs: Sequence[Cutting]) -> Array:
+    """The cuts are [rung, bond, layer]."""
+    own, other, ratio = cuts[-1], cuts[-2], max(rungs[-2].ratio_to(rungs[-1]), LEAST_RATIO)
+    have_stalled = own > ratio**-STALLED_EXPONENT * other
+    if len(rungs) == 3 and ratio < TELLING_RATIO:
+        early_ratio = max(rungs[0].ratio_to(rungs[1]), LEAST_RATIO)
+        share = math.log(TELLING_RATIO / ratio, early_ratio)  # Of the way to the first rung.
+        further = other ** (1 - share) * cuts[0] ** share
+        have_stalled &= (own > TELLING_RATIO**-STALLED_EXPONENT * further) | (abs(own - other) < SAME_CUT * own)
+    return np.asarray(have_stalled)
 
 
 def _repeats(by_octave: Sequence[float] | None) -> float:
