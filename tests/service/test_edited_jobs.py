@@ -127,3 +127,20 @@ def test_a_job_whose_program_depends_on_its_cap_can_be_given_more_caps(tmp_path)
         client = cluster.user().client
         client.wait(run := client.submit(path, submission(4, "ramp")))
         assert client.submit(path, submission(4, "ramp", ladder=Ladder((2, 4)))) == run
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_single_cap_that_is_given_more_knows_its_weak_gates_as_a_new_ladder_does(tmp_path):
+    built = QuantumCircuit(6)
+    for _ in range(6):
+        built.rx(0.5, range(6)), built.rzz(0.4, [0, 1, 3, 4], [1, 2, 4, 5]), built.rzz(0.003, 2, 3)
+    with (path := tmp_path / "link.qpy").open("wb") as file:
+        qpy.dump(built, file)
+    job, folder = partial(bondchain.run, path, observables="Z2", progress=False), tmp_path / "run"
+    assert not job(4, dir=folder, nodes=1).pair_turns
+    assert job([2, 4], dir=folder, nodes=1).pair_turns == (turns := job([2, 4]).pair_turns) and turns
+    with one_host(tmp_path / "cluster", nodes=1, machines=1) as cluster:
+        client = cluster.user().client
+        client.wait(client.submit(path, submission(4, "link")))
+        extended = client.wait(client.submit(path, submission(4, "link", ladder=Ladder((2, 4)))))
+        assert extended.pair_turns == turns

@@ -63,15 +63,16 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             **others,
         )
 
-    def for_ladder(self, ladder: Ladder | None, first_cap: int | None = None) -> Self:
-        """Its rungs have several caps. But if its job began with one, it must get that job's program."""
+    def for_ladder(self, ladder: Ladder | None, first_cap: int | None = None, is_kept: bool = False) -> Self:
+        """Its rungs have several caps. But if its job began with one, it must get that job's program.
+
+        So a job that `is_kept`, and may become a ladder, notes from the start what one needs.
+        """
         if not ladder:
-            return self
-        notes_turns, notes_pair_turns = (
-            bool(ladder.tolerance) or UNSET,
-            not first_cap or self.notes_pair_turns,
+            return replace(self, notes_pair_turns=True) if is_kept else self
+        return replace(
+            self, max_bond=first_cap, notes_turns=bool(ladder.tolerance) or UNSET, notes_pair_turns=True
         )
-        return replace(self, max_bond=first_cap, notes_turns=notes_turns, notes_pair_turns=notes_pair_turns)
 
     def with_opening_noted(self, wiring: Wiring, opens_with_barrier: bool) -> Wiring:
         """That matters only to a series at barriers that may follow another."""

@@ -327,8 +327,8 @@ class Execution:
         if self._job.method == "density":
             return self._by_density(host)
         key += getattr(self._job.circuit, "key_suffix", "")
-        if host.folder and host.folder.exists():
-            self._job = dataclasses.replace(self._job, may_be_stored=True)
+        if host.folder:
+            self._job = dataclasses.replace(self._job, is_kept=True, may_be_stored=host.folder.exists())
         if host.folder and (self._job.ladder or self._job.request.shots) and not host.new_arithmetic:
             check_can_be_extended(host.folder, key, self._job.ladder, self._job.request.shots)
         is_cluster_asked = host != HostOptions(threads=host.threads) or self._tuning != Tuning()

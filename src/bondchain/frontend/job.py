@@ -77,6 +77,7 @@ class JobDescription:
     earlier_name: str = ""  # Its file, or a name such as "run:r12", if it was given so.
     past: Past | UnsetType = UNSET  # As in `Submission`.
     may_be_stored: bool = False  # In a folder. Its cluster then decides whether it may follow `earlier`.
+    is_kept: bool = False  # In a folder or on a shared cluster, where it may be given more caps.
     first_cap: int | None = None  # Of the folder's job, if this ladder extends one that had a single cap.
     bra: State | None = None  # Its qubits are in the order that the run is read in: see overlap.py.
     lend: bool = True  # As in `Tuning`. Unlike the rest of that, it does not call for a cluster.
@@ -353,7 +354,7 @@ def _options_for(job: JobDescription) -> CompileOptions:
         max_bond=job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
         noise=job.noise,
-    ).for_ladder(job.ladder, job.first_cap)
+    ).for_ladder(job.ladder, job.first_cap, job.is_kept)
 
 
 def _compile_file(job: JobDescription, source: Path, path: Path) -> Written:

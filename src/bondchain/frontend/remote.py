@@ -1,5 +1,6 @@
 """A run on a shared cluster that outlives the command which submits it: submitting it, and following it."""
 
+import dataclasses
 import tempfile
 from contextlib import suppress
 from pathlib import Path
@@ -31,7 +32,7 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
         elif path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
             # If the run that kept a state is deleted, only the job with this key still knows that state.
             with suppress(NotThere):
-                compiled = compile_job(job, Path(scratch, "program"))
+                compiled = compile_job(dataclasses.replace(job, is_kept=True), Path(scratch, "program"))
                 path, noise = compiled.path, ""
                 submission = replace(submission, compiled_with=compiled.compiled_with)
         try:

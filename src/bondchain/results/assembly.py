@@ -57,6 +57,7 @@ def assemble(
 
     copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
+    copied["pair_turns"] = header.pair_turns if request.probes else UNSET
     copied["qubit_order"] = order = header.order_read_at(last.layer)
     copied["symmetry"] = header.symmetry.without_copies(header.qubit_count)
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)

@@ -225,7 +225,7 @@ class Preparation:
             name=submission.name,
             allow_includes=False,
             noise=submission.noise,
-        ).for_ladder(submission.ladder, self.first_cap)
+        ).for_ladder(submission.ladder, self.first_cap, is_kept=True)
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         request = replace(request, bra_digest=bra.survey.digest if bra else msgspec.UNSET)
         task = CompileCircuit(chosen, request)
