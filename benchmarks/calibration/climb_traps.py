@@ -215,6 +215,46 @@ def power_law(rng: Random) -> Trap:
     return _deep(rng, n, step + on_each(range(n), turn(X=2 * dt)), count, [(4, 7), (2, 8)])
 
 
+def ramped_resonance(rng: Random) -> Trap:
+    """The hopping of a superlattice is ramped up. A resonant one is far weaker, and may be ramped too."""
+    n, count, power = 7, int(spread_evenly(rng, 300, 1200)), rng.choice([1, 2])
+    nearest, weak = spread_evenly(rng, 2e-3, 0.05), spread_evenly(rng, 2e-3, 0.05) / count
+    fields, is_ramped = _fields([0, 0.5, 1.2][qubit % 3] for qubit in range(n)), rng.integers(2)
+    gates, far = filled(range(1, n, 2)), [(left, left + 3) for left in range(n - 3)]
+    for step in range(count):
+        share = min(2 * (step + 0.5) / count, 1) ** power
+        resonant = hop(weak * share**is_ramped)
+        gates += [*chain(n, hop(nearest * share)), *((pair, resonant) for pair in far), *fields]
+    return replace(_deep(rng, n, [], 0, far), gates=gates)
+
+
+def pair_before_a_ramp(rng: Random) -> Trap:
+    """A weak pair lies around a block. Both of its qubits then take part in a ramp."""
+    n, count, top = 14, int(rng.integers(15, 50)), spread_evenly(rng, 0.02, 0.2)
+    gates = _weak_pair(rng, n, spread_evenly(rng, 3e-4, 0.03), False) + _carried(n)[::-1]
+    gates += _scrambled(rng, n, int(rng.integers(2, 5)))
+    for step in range(count):
+        gates += chain(n, turn(ZZ=top * ((step + 0.5) / count) ** 2))
+    return _trap(n, gates, has_far_pair=True)
+
+
+def weak_fields(rng: Random) -> Trap:
+    """A hopping is undone, but for the weak fields in between. Those keep the count of ones."""
+    n, count = 10, int(spread_evenly(rng, 5, 60))
+    there = chain(n, hop(rng.uniform(0.2, 1.2), ZZ=0.3)) * int(rng.integers(1, 4))
+    fields = _fields(rng.normal(0, spread_evenly(rng, 1e-3, 0.1) / count, n))
+    return _deep(rng, n, there + fields + _undone(there), count, [(2, 6), (3, 8)])
+
+
+def random_flips(rng: Random) -> Trap:
+    """Each spin has a transverse field of its own, which flips it only if its neighbours differ."""
+    n, count = 10, int(spread_evenly(rng, 100, 1500))
+    angles = rng.uniform(-1, 1, n) * spread_evenly(rng, 0.03, 3) / count
+    step = chain(n, turn(ZZ=rng.uniform(0.2, 0.8))) + [((at,), turn(X=own)) for at, own in enumerate(angles)]
+    trap = _deep(rng, n, step, count, [(2, 5), (3, 7)])
+    return replace(trap, gates=on_each(range(0, n, 3), turn(Y=math.pi / 2)) + trap.gates)
+
+
 def tuned_mask(rng: Random, pad: int = 0) -> Trap:
     """A tiny turn adds up beneath one that alternates, and that only the finer rung keeps.
 
@@ -234,8 +274,14 @@ def tuned_mask(rng: Random, pad: int = 0) -> Trap:
 _PAIRS = buried_pair, deep_pair, wide_pair, spectators
 _OTHERS = flat_pair, frozen_link, weak_ladder, rare_cat, many_pairs, tilted_string, weak_term
 _PHYSICS = slow_resonance, virtual_resonance, weakly_closed_ring, power_law
+_PASSING = (
+    ramped_resonance,
+    pair_before_a_ramp,
+    weak_fields,
+    random_flips,
+)  # Weak gates that do not all count.
 FAMILIES: dict[str, Callable[[Random], Trap]] = {
-    draw.__name__: draw for draw in (*_PAIRS, *_OTHERS, *_PHYSICS)
+    draw.__name__: draw for draw in (*_PAIRS, *_OTHERS, *_PHYSICS, *_PASSING)
 }
 # These are tuned against the estimates, and can fool them. The bars must hold them all the same.
 TUNED: dict[str, Callable[[Random], Trap]] = {

@@ -91,7 +91,9 @@ def ring_anneal(rng: Random) -> Case:
     for step in range(count):
         share = (step + 0.5) / count
         gates += on_each(range(n), turn(X=-2 * dt * (1 - share)))
-        gates += [(edge, turn(ZZ=2 * dt * share * (1 + edge[0] % 3 / 4))) for edge in [*bricks(n), (0, n - 1)]]
+        gates += [
+            (edge, turn(ZZ=2 * dt * share * (1 + edge[0] % 3 / 4))) for edge in [*bricks(n), (0, n - 1)]
+        ]
     return Case(n, gates, 48, "vector")
 
 

@@ -48,6 +48,7 @@ SEEN_SPAN, FAR_EXPONENT = 2, 0.3
 FAR_EXCESS = 2.6  # That power makes an estimate so many times the usual one, after a last leap of 8 steps.
 # All rungs lose the same faint part of such a string again and again, for about so long a turn of the gates.
 REPEATING_ANGLE, MOST_REPEATS = 1.5, 8
+SPARSE_BOND = 32  # That needs a gap in the spectrum, so a wider bond counts so much less often.
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
 # Single cuts scatter, so a partner nearer than this ratio shows a stall only if its own partner agrees,
 TELLING_RATIO, SAME_CUT = 256, 0.05  # or if both have cut the same to within this share.
@@ -99,10 +100,14 @@ class Cutting(NamedTuple):
     def is_at_cap(self) -> bool:
         return self.share_of_cap > BINDING_SHARE
 
-    def is_far_below(self, finer: "Cutting") -> bool:
-        """Does it differ enough from a later rung, in all that truncates that one?"""
-        has_smaller_bonds = self.widest <= FAR_ENOUGH * finer.cap or not finer.is_at_cap
-        return self.threshold >= LEAST_RATIO * finer.threshold and has_smaller_bonds
+    def is_far_below(self, finer: "Cutting", by_cuts: bool = False) -> bool:
+        """Does it differ enough from a later rung, in all that truncates that one?
+
+        If no cap binds it, that may go `by_cuts`, and not by its bonds.
+        """
+        differs = self.widest <= FAR_ENOUGH * finer.cap or not finer.is_at_cap
+        differs |= by_cuts and not self.is_at_cap and self.path >= LEAST_RATIO**LEAST_POWER * finer.path
+        return self.threshold >= LEAST_RATIO * finer.threshold and differs
 
     def ratio_to(self, finer: "Cutting", power: float = MOST_POWER) -> float:
         """That of their thresholds. Where a cap cuts too, the losses say what that amounts to.
@@ -128,18 +133,18 @@ def _path_up_to(probes: Probes) -> float:
     return max(0.0, float(site_total(probes, "path_amplitude").max() - inherited))
 
 
-def partners_of(rungs: Sequence[Cutting]) -> list[int]:
+def partners_of(rungs: Sequence[Cutting], by_cuts: bool = False) -> list[int]:
     """The places of the rung that the last is compared with, and of that one's partner, as far as any are."""
     places = [len(rungs) - 1]
     for at in reversed(range(places[0])):
-        if len(places) < 3 and rungs[at].is_far_below(rungs[places[-1]]):
+        if len(places) < 3 and rungs[at].is_far_below(rungs[places[-1]], by_cuts):
             places.append(at)
     return places[1:]
 
 
-def can_estimate(rungs: Sequence[Cutting]) -> bool:
+def can_estimate(rungs: Sequence[Cutting], by_cuts: bool = False) -> bool:
     """Of the last rung. If not, only the worst case can meet a tolerance."""
-    partners = partners_of(rungs)
+    partners = partners_of(rungs, by_cuts)
     return (
         len(partners) == 2
         and bool(rungs[-1].threshold)
@@ -165,6 +170,7 @@ class _Shared(NamedTuple):
     stalled: Array  # Along any chain of gates that ends there.
     largest: Array
     heaviest: Array
+    repeats: Array  # How often a distant string may have lost that state.
     turns: Sequence[float] | None  # None if any weak pair may be there.
     repeated_turns: Sequence[float] | None  # None if any weak gate may repeat beneath the cuts of others.
 
@@ -228,8 +234,10 @@ def _lower_by_rule(
             by_term = 2 * (stalled + far_weight) + np.maximum(_weak_turns(seen.turns, largest), repeated)
             shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
             is_far = terms.largest(terms.last - terms.first > SEEN_SPAN) > 0
-            heaviest = terms.largest(cones.largest(seen.heaviest))
-            heaviest *= np.where(is_far, _repeats(seen.turns), 1)
+            of_near, of_far = (
+                terms.largest(cones.largest(seen.heaviest * each)) for each in (1, seen.repeats)
+            )
+            heaviest = np.where(is_far, of_far, of_near)
 
             factor = SAFETY / (ratio ** np.where(is_far, min(exponents[at], FAR_EXPONENT), exponents[at]) - 1)
             usual_factor = SAFETY * np.where(is_far, FAR_EXCESS, 1) / (ratio**USUAL_EXPONENT - 1)
@@ -273,18 +281,19 @@ def _shared_losses(rungs: Sequence[Result], points: Sequence[int]) -> Iterator[_
         by_threshold = math.sqrt(cutting.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
         heaviest = np.maximum(cuts["heaviest_at_cap"], by_threshold)
         turns = None if site_total(probes, "inherited_amplitude").any() else probes.turns
+        repeats = _repeats(turns, cuts["widest"])
         # Without the gates' angles, only cuts that have their sums to themselves show all that has stalled.
         repeated = probes.repeated_turns or probes.turns or (() if stop - first <= PERIOD else None)
         for layer in range(first, min(stop, first + PERIOD)):
             while waiting and waiting[0] == layer and stop - first <= PERIOD:  # Or layers share their sums.
                 waiting.popleft()
-                yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns, repeated)
+                yield _Shared(paths, so_far, np.minimum(so_far, heaviest), repeats, turns, repeated)
             paths = spread(paths, 1) + stalled[:, layer % PERIOD]
             so_far = np.maximum(so_far, own[:, layer % PERIOD])
         so_far = cuts["largest"].astype(float)
         while waiting and waiting[0] <= stop:
             waiting.popleft()
-            yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns, repeated)
+            yield _Shared(paths, so_far, np.minimum(so_far, heaviest), repeats, turns, repeated)
 
 
 def _have_stalled(cuts: Array, rungs: Sequence[Cutting]) -> Array:
@@ -295,15 +304,17 @@ def _have_stalled(cuts: Array, rungs: Sequence[Cutting]) -> Array:
         early_ratio = max(rungs[0].ratio_to(rungs[1]), LEAST_RATIO)
         share = math.log(TELLING_RATIO / ratio, early_ratio)  # Of the way to the first rung.
         further = other ** (1 - share) * cuts[0] ** share
-        have_stalled &= (own > TELLING_RATIO**-STALLED_EXPONENT * further) | (abs(own - other) < SAME_CUT * own)
+        have_stalled &= (own > TELLING_RATIO**-STALLED_EXPONENT * further) | (
+            abs(own - other) < SAME_CUT * own
+        )
     return np.asarray(have_stalled)
 
 
-def _repeats(by_octave: Sequence[float] | None) -> float:
+def _repeats(by_octave: Sequence[float] | None, widest: Array) -> Array:
     """How many of the weakest gates make that turn."""
-    if by_octave is None:
-        return MOST_REPEATS
-    return min(REPEATING_ANGLE * 2.0 ** int(np.flatnonzero(by_octave).max(initial=0)), MOST_REPEATS)
+    weakest = math.inf if by_octave is None else int(np.flatnonzero(by_octave).max(initial=0))
+    most = min(REPEATING_ANGLE * 2.0**weakest, MOST_REPEATS)
+    return np.asarray(np.maximum(most * SPARSE_BOND / np.maximum(widest, SPARSE_BOND), 1))
 
 
 def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:

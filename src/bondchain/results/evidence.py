@@ -7,9 +7,10 @@ terms by the size of their coefficients. Losses that act in one place each add i
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
+from functools import cache, partial
 
 import numpy as np
 
@@ -73,9 +74,13 @@ class Evidence:
 @dataclass(frozen=True)
 class _RunAtPoint:
     probes: Probes
-    losses: Losses
     values: Array
     number: int  # Its place among the run's probes.
+    all_losses: Callable[[], list[Losses]]  # They take long, and a climb's estimates need none.
+
+    @property
+    def losses(self) -> Losses:
+        return self.all_losses()[self.number]
 
 
 def _points_with_values(result: ResultFields) -> list[_RunAtPoint]:
@@ -91,9 +96,9 @@ def _points_with_values(result: ResultFields) -> list[_RunAtPoint]:
         parts = [list(result.observables.values())]
         parts += [table.values for table in result.plain_correlations.values()]
     rows = np.hstack([np.array(part).reshape(len(gate_indices), -1) for part in parts])
-    history, losses = result.probes, losses_over_time(result.probes)
+    history, losses = result.probes, cache(partial(losses_over_time, result.probes))
     numbers = [by_gate_index[index] for index in gate_indices]
-    return [_RunAtPoint(history[at], losses[at], row, at) for at, row in zip(numbers, rows, strict=True)]
+    return [_RunAtPoint(history[at], row, at, losses) for at, row in zip(numbers, rows, strict=True)]
 
 
 class Comparison:
@@ -405,7 +410,8 @@ def _largest_mean_step(pauli_steps: Array) -> Array:
     """For each qubit: of the 15 Paulis, the largest root mean square step on the bonds around it."""
 
     def sum_around(by_bond: Array) -> Array:
-        padded = np.pad(by_bond, ((PROBE_REACH + 1, PROBE_REACH), (0, 0)))
+        padded = np.zeros((len(by_bond) + 2 * PROBE_REACH + 1, by_bond.shape[1]))  # `pad` is far slower.
+        padded[PROBE_REACH + 1 :][: len(by_bond)] = by_bond
         shifted = [padded[at : at + len(by_bond)] for at in range(2 * PROBE_REACH + 2)]
         return np.asarray(np.sum(shifted, axis=0))
 

@@ -16,6 +16,7 @@ shows as a *reweighting* (readout/point.py), which is carried in the same way.
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cache
 
 import numpy as np
 
@@ -25,16 +26,21 @@ from bondchain.readout.point import SITE_TOTALS, Probes, unpack
 WEIGHT_REACH = 4.0  # A bond's discarded weight counts e times less for a string so many bonds away.
 
 
+@cache
+def _fading(reach: float) -> Array:
+    """By distance. Further bonds count for less than 1e-10."""
+    return np.asarray(np.exp(-np.arange(int(24 * reach) + 1) / reach))
+
+
 class Nearby:
     """Sums a number over the bonds near a string: those inside it in full, and others less if far away."""
 
     def __init__(self, by_bond: Array, reach: float = WEIGHT_REACH) -> None:
-        qubits = np.arange(len(by_bond) + 1)
-        furthest = min(len(by_bond), int(24 * reach))  # Further bonds count for less than 1e-10.
-        kernel = np.exp(-np.arange(furthest + 1) / reach)
-        self._to_the_left = np.convolve(np.append(0.0, by_bond), kernel)[qubits]  # Each is by qubit.
-        self._to_the_right = np.convolve(np.append(by_bond, 0.0)[::-1], kernel)[qubits][::-1]
-        self._running = np.append(0.0, np.cumsum(by_bond))
+        count, padded = len(by_bond) + 1, np.zeros(len(by_bond) + 2)
+        padded[1:-1], kernel = by_bond, _fading(reach)[:count]
+        self._to_the_left = np.convolve(padded[:-1], kernel)[:count]  # Each is by qubit.
+        self._to_the_right = np.convolve(padded[:0:-1], kernel)[:count][::-1]
+        self._running = padded[:-1].cumsum()
 
     def of(self, first: Array, last: Array) -> Array:
         """For the strings that begin and end on these qubits."""

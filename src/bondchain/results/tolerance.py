@@ -9,7 +9,7 @@ So a default climb can be cut short at any time, and then has the very result of
 
 Most of the time goes into the last rung. Errors go as the root of the threshold, so each rung forecasts the
 one that will do, and the next leaps towards that. A rung's cap is a generous guess at its bonds, and so binds
-only at the limit or at half of it. journal/readout/climb.md has the measurements.
+only at the limit or at three quarters of it. journal/readout/climb.md has the measurements.
 """
 
 import math
@@ -37,6 +37,7 @@ from bondchain.results.error_bars import with_error_bars
 from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import (
+    FIRST_CAP,
     LAST_STEP,
     MOST_RUNGS,
     NO_DRIFT,
@@ -65,6 +66,7 @@ TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
 SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little,
 WHOLE_SHARE = 0.999  # and with this one nothing, even at the early points of a series.
+STALLED_SHARE = 0.9  # Nor does it, if the last rung at the limit has left this share of the estimate.
 # A point will probably miss once the cuts along a chain of gates add up to so many tolerances.
 PATH_PER_TOLERANCE: Mapping[Trust, float] = {"estimate": 10, "bars": 0.25}
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
@@ -102,6 +104,10 @@ def judge(results: Sequence[Result]) -> Judged:
         partners = [len(results) - 1]
     has_three = can_estimate(cuttings)
     parts = parts_of_estimates([*(results[at] for at in partners[::-1] if has_three), last])
+    # Near the limit, the only rung with much smaller bonds may be too coarse to tell what a nearer one can.
+    if has_three and (nearer := partners_of(cuttings, True)) != partners and can_estimate(cuttings, True):
+        others = parts_of_estimates([*(results[at] for at in nearer[::-1]), last])
+        parts = min(parts, others, key=lambda each: each.own.max(initial=0))
     is_cheap = sum(each.work_s for each in cuttings) < CHEAP_S
     own = (
         parts.cautious
@@ -180,7 +186,7 @@ class RungSearch:
             if last.misses[self._ladder.trust].error < self._tolerance:
                 return replace(climb, tolerance_met=True)
             stage: Trust = "bars" if climb.estimate_met_by else "estimate"
-            if saved.lacks_memory or self._is_at_its_end(last, stage):
+            if saved.lacks_memory or self._is_at_its_end(last, stage) or self._has_stalled(ended, stage):
                 climb = self._with_outlook(climb, ended)
                 return replace(climb, tolerance_met=False, lacked_memory=saved.lacks_memory)
             member = next(given, 0) or self._next_rung(ended, stage)
@@ -236,6 +242,14 @@ class RungSearch:
             cutting.share_of_cap > SPENT_SHARE and last.misses_by_cap and self._is_beyond_limit(last, stage)
         )
 
+    def _has_stalled(self, ended: Sequence[_EndedRung], stage: Trust) -> bool:
+        """The limit has bound two rungs, and the lower threshold has gained next to nothing."""
+        if stage == "bars" or len(ended) < 2 or not ended[-1].misses_by_cap:
+            return False
+        before, now = (each.misses[stage].error for each in ended[-2:])
+        are_at_limit = all(each.cutting.is_at_cap and each.cutting.cap >= self._limit for each in ended[-2:])
+        return are_at_limit and STALLED_SHARE * before < now < self._scale
+
     def _is_beyond_limit(self, last: _EndedRung, stage: Trust) -> bool:
         """What the limit cuts seems to miss the tolerance by itself."""
         miss, share = last.misses[stage], last.cutting.share_of_cap
@@ -257,13 +271,14 @@ class RungSearch:
         if (footing := Footing.of(last.rung.member)) is None:
             return min(2 * last.rung.max_bond, limit)
         leap, may_do = self._leap(ended, stage)
-        # A rung at the limit is dear, and needs a partner at half of it. So only the last should go there,
+        # A rung at the limit is dear, and needs a partner well below it. So only the last should go there,
         # unless rungs are so tiny that their number counts for more than their bonds.
-        if not may_do and footing.cap <= limit // 2 and last.cutting.work_s > CHEAP_S / 100:
-            if last.misses_by_cap and footing.cap == limit // 2:
+        held = int(FAR_ENOUGH * limit)
+        if not may_do and footing.cap <= held and last.cutting.work_s > CHEAP_S / 100:
+            if last.misses_by_cap and footing.cap == held:
                 leap = LEAP
             else:
-                limit //= 2
+                limit = held
         step = min(footing.step + leap, LAST_STEP)
         growth = 2 ** (MOST_GROWTH * leap) * SPARE_BOND * (2 if last.cutting.is_at_cap else 1)
         cap = max(footing.cap, rounded_cap(last.cutting.widest * growth))
@@ -289,7 +304,8 @@ class RungSearch:
         if last.cutting.is_at_cap and last.cutting.cap >= self._limit // 2:
             leap = max(leap, LEAP)  # Any further rung costs about the same.
         elif not can_estimate(cuttings):
-            leap = GAP
+            is_tiny = last.cutting.widest <= FIRST_CAP  # A finer rung then takes hardly longer.
+            leap = max(GAP, min(2 * GAP, needed - GAP) * is_tiny)
         elif cuttings[-2].threshold / last.cutting.threshold * 2**leap > MOST_RATIO:
             leap = max(leap, GAP)  # Or the next would be compared with too coarse a rung.
         # While rungs are cheap they aim at the worst case, which needs no comparison across the leap.
