@@ -33,7 +33,8 @@ from msgspec import structs
 import bondchain
 from benchmarks.calibration import climb_traps, hard_families, later_families, newest_families, traps
 from benchmarks.calibration.exact import ORACLES
-from benchmarks.calibration.families import Family, Random
+from benchmarks.calibration.families import PAULIS, Family, Random
+from benchmarks.calibration.hard_families import CX
 from benchmarks.calibration.scoring import NEGLIGIBLE
 from benchmarks.calibration.search import circuit_of, strings_of, text_of
 from benchmarks.calibration.traps import Trap, some_pairs, spread_evenly
@@ -108,7 +109,9 @@ def try_climbs(family: str, seed: int, trust: str, is_dear: bool, limit_s: float
         trap = replace(trap, distant_pairs=[])
     if seed % 5 == 4 and not trap.saved_after and trap.oracle == "vector":
         trap = replace(trap, saved_after=len(trap.gates) // 2, caps=(64, 128))
-    has_series = seed % 6 in (0, 5) and not trap.saved_after
+    later = trap.gates[round(SERIES_AT[0] * len(trap.gates)) :] if trap.oracle == "fermions" else []
+    is_prepared_late = any(np.array_equal(matrix, each) for _, matrix in later for each in (CX, PAULIS["X"]))
+    has_series = seed % 6 in (0, 5) and not (trap.saved_after or is_prepared_late)
     limit = int(spread_evenly(rng, *(32, 512) if has_series else (4, 128))) if seed % 3 == 2 else WIDE_LIMIT
     ends = [round(share * len(trap.gates)) for share in SERIES_AT[0 if has_series else -1 :]]
     sums = [[string] for string in strings_of(trap)] + trap.sums

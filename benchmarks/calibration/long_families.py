@@ -128,7 +128,7 @@ def xxz_ramp(rng: Random) -> Case:
 
 def pump(rng: Random) -> Case:
     """A Thouless pump, driven too fast."""
-    n, count, dt = 40, 120, rng.uniform(0.11, 0.13)
+    n, count, dt = 64, 300, rng.uniform(0.11, 0.13)
     gates = neel(n)
     for step in range(count):
         phase = 2 * math.pi * step / 80
@@ -140,45 +140,45 @@ def pump(rng: Random) -> Case:
 def triangular(rng: Random) -> Case:
     width, n, matrix = 3, 30, hop(rng.uniform(0.14, 0.16))
     edges = grid(n, width) + [(at, at + width + 1) for at in range(n - width - 1) if (at + 1) % width]
-    return Case(n, neel(n) + _far_hops(n, dict.fromkeys(edges, matrix)) * 6, 256)
+    return Case(n, neel(n) + _far_hops(n, dict.fromkeys(edges, matrix)) * 8, 384)
 
 
 def hubbard(rng: Random) -> Case:
-    n, leg, contact = 20, hop(0.2), turn(ZZ=rng.uniform(0.3, 0.5))
+    n, leg, contact = 24, hop(0.2), turn(ZZ=rng.uniform(0.3, 0.5))
     step = _on(((at, at + 1) for at in range(0, n, 2)), contact)
     for at in [*range(0, n - 3, 4), *range(2, n - 3, 4)]:
         swap = (at + 1, at + 2), FERMIONIC_SWAP
         step += [swap, ((at, at + 1), leg), ((at + 2, at + 3), leg), swap]
-    return Case(n, filled(qubit for qubit in range(n) if qubit % 4 in (0, 3)) + step * 11, 256, "vector")
+    return Case(n, filled(qubit for qubit in range(n) if qubit % 4 in (0, 3)) + step * 17, 1024, "vector")
 
 
 def heisenberg_ladder(rng: Random) -> Case:
-    n, angle = 20, rng.uniform(0.09, 0.11)
+    n, angle = 22, rng.uniform(0.09, 0.11)
     start = filled(qubit for qubit in range(n) if qubit % 4 in (0, 3))
-    return Case(n, start + _on(grid(n, 2), hop(angle, ZZ=angle)) * 18, 192, "vector")
+    return Case(n, start + _on(grid(n, 2), hop(angle, ZZ=angle)) * 22, 448, "vector")
 
 
 def kitaev(rng: Random) -> Case:
     """Pairs are made up to three sites apart."""
     n, dt = 32, rng.uniform(0.09, 0.11)
     pairs = {(at, at + far): turn(XX=2 * dt / far**2) for far in (1, 2, 3) for at in range(n - far)}
-    return Case(n, (_far_hops(n, pairs) + _fields([3 * dt] * n)) * 24, 64)
+    return Case(n, (_far_hops(n, pairs) + _fields([3 * dt] * n)) * 33, 96)
 
 
 def domain_wall(rng: Random) -> Case:
-    n = 48
-    return Case(n, filled(range(n // 2)) + _on(bricks(n), hop(rng.uniform(0.1, 0.12), ZI=0.01)) * 120, 24)
+    n = 120
+    return Case(n, filled(range(n // 2)) + _on(bricks(n), hop(rng.uniform(0.1, 0.12), ZI=0.01)) * 300, 80)
 
 
 def graph_anneal(rng: Random) -> Case:
-    n, count, dt = 16, 24, 0.2
+    n, count, dt = 20, 40, 0.3
     edges = [*bricks(n), *((at, at + int(rng.integers(2, 6))) for at in range(0, n - 5, 2))]
     couplings, gates = rng.choice([-1, 1], len(edges)), on_each(range(n), turn(Y=math.pi / 2))
     for step in range(count):
         share = (step + 0.5) / count
         gates += on_each(range(n), turn(X=-2 * dt * (1 - share)))
         gates += [(edge, turn(ZZ=2 * dt * share * own)) for edge, own in zip(edges, couplings, strict=True)]
-    return Case(n, gates, 32, "vector")
+    return Case(n, gates, 40, "vector")
 
 
 def _by_name(*draws: Callable[[Random], Case]) -> dict[str, Callable[[Random], Case]]:

@@ -9,6 +9,7 @@ results/weighted_sums.py counts only those on two qubits, once the others have b
 """
 
 from collections.abc import Callable
+from functools import reduce
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,7 +21,7 @@ from bondchain.mps.tensor import Array
 
 MATRICES_AT_ONCE = 2**14  # More would only take memory.
 QUBIT_ROWS = 2048  # On a longer chain qubits share a row, which errs on the safe side.
-PAIR_ROWS, _PAIR_STRIDE = 4093, 1031  # Likewise for pairs, by their first qubit and their distance.
+PAIR_ROWS = 16381  # Pairs share a row only if the qubits times their furthest distance are more.
 FIRST_GATES = 24  # A ramp has at most so many gates on a qubit in its weakest octave: those of one step.
 FIRST_QUBITS = 3  # And in disorder, at most so many qubits have a field in the weakest.
 WEAK_PART = 1 / 8  # Of a gate's angle. A larger part is as weak as the gate itself.
@@ -46,21 +47,26 @@ def turns_for_header(unfused: Array | float, fused: Operations, options: Compile
     found: dict[str, Array] = {}
     if options.notes_turns or options.notes_pair_turns:
         of_pairs = _Turns.of(fused, 2, _from_product)
-        found["pair_turns"] = np.trim_zeros(of_pairs.by_qubit().max(axis=0), "b")
+        rows = min(fused.rows[:, :2].max(initial=0) + 1, QUBIT_ROWS)
+        found["pair_turns"] = np.trim_zeros(of_pairs.by_qubit(rows).max(axis=0), "b")
         if options.notes_turns:
-            now = [each.without_ramps().by_qubit() for each in (_Turns.of(fused, 1, _from_pauli), of_pairs)]
-            weak_parts = _Turns.of(fused, 2, _of_lesser_part).without_ramps().far_below(of_pairs).by_qubit()
-            before = _as_they_count(*unfused) if isinstance(unfused, np.ndarray) else now
+            parts = _Turns.of(fused, 2, _of_lesser_part).without_ramps().far_below(of_pairs).by_qubit(rows)
+            now = [
+                each.without_ramps().by_qubit(rows) for each in (_Turns.of(fused, 1, _from_pauli), of_pairs)
+            ]
+            before = _as_they_count(unfused) if isinstance(unfused, np.ndarray) else now
             found["turns"] = np.maximum(*((one + two / 2).sum(axis=0) for one, two in (before, now)))
-            found["repeated_turns"] = np.maximum(np.add(*before), np.add(*now) + weak_parts).max(axis=0)
+            by_qubit = np.vstack([np.add(*before), np.add(*now) + parts])
+            found["repeated_turns"] = by_qubit.max(axis=0)
     return {name: tuple(float(f"{each:.2g}") for each in own) for name, own in found.items()}
 
 
-def _as_they_count(of_one: Array, of_two: Array, changes: Array) -> list[Array]:
-    """A field makes no pair by itself. One that is weak only by chance, as in disorder, is like the others.
+def _as_they_count(unfused: Array) -> list[Array]:
+    """A field makes no pair by itself, so one that is weak only by chance, as in disorder, counts as the others.
 
-    So is any on a qubit whose gates all keep the count of ones: it opens no way that was closed.
+    On a qubit whose gates all keep the count of ones, none counts: it opens no way that was closed.
     """
+    of_one, of_two, changes = unfused[:, unfused.any(axis=0).any(axis=1)]
     of_one, of_two = (_moved(each, _tops_of_ramps(_counts(each), FIRST_GATES)) for each in (of_one, of_two))
     of_one = _moved(of_one, _tops_of_ramps(np.count_nonzero(of_one, axis=0)[None], FIRST_QUBITS))
     return [of_one * changes.any(axis=1, keepdims=True), of_two]
@@ -86,14 +92,16 @@ class _Turns(NamedTuple):
         angles, octaves = angles * (octaves < TURN_OCTAVES), octaves.clip(max=TURN_OCTAVES - 1)
         return cls(rows[:, :width], angles[rows[:, 2]], octaves[rows[:, 2]])
 
-    def by_qubit(self) -> Array:
-        return np.asarray(sum(self._sums(each % QUBIT_ROWS, QUBIT_ROWS) for each in self.qubits.T))
+    def by_qubit(self, row_count: int = QUBIT_ROWS) -> Array:
+        return np.asarray(
+            reduce(np.add, (self._sums(each % QUBIT_ROWS, row_count) for each in self.qubits.T))
+        )
 
     def without_ramps(self) -> "_Turns":
         """Each pair has a ramp of its own, so that a weak link does not pass for part of its neighbour's."""
         first, last = self.qubits[:, 0].astype(np.int64), self.qubits[:, -1]
-        rows = (np.minimum(first, last) + _PAIR_STRIDE * abs(last - first)) % PAIR_ROWS
-        tops = _tops_of_ramps(_counts(self._sums(rows, PAIR_ROWS)), FIRST_GATES)
+        rows = (np.minimum(first, last) + (self.qubits.max(initial=0) + 1) * abs(last - first)) % PAIR_ROWS
+        tops = _tops_of_ramps(_counts(self._sums(rows, rows.max(initial=0) + 1)), FIRST_GATES)
         return self._replace(octaves=tops[rows, self.octaves])
 
     def far_below(self, gates: "_Turns") -> "_Turns":
@@ -103,7 +111,7 @@ class _Turns(NamedTuple):
 
     def _sums(self, rows: Array, row_count: int) -> Array:
         sums = np.bincount(rows * TURN_OCTAVES + self.octaves, self.angles, row_count * TURN_OCTAVES)
-        return sums.reshape(row_count, TURN_OCTAVES).astype(float)
+        return sums.reshape(row_count, TURN_OCTAVES).astype(float, copy=False)
 
 
 def _counts(sums: Array) -> Array:
@@ -112,7 +120,8 @@ def _counts(sums: Array) -> Array:
 
 
 def _moved(sums: Array, octaves: Array) -> Array:
-    np.add.at(moved := np.zeros(sums.shape), (np.arange(len(sums))[:, None], octaves), sums)
+    moved, (rows, own) = np.zeros(sums.shape), sums.nonzero()
+    np.add.at(moved, (rows, np.broadcast_to(octaves, sums.shape)[rows, own]), sums[rows, own])
     return moved
 
 
@@ -125,7 +134,8 @@ def _tops_of_ramps(counts: Array, most_first: int) -> Array:
     tops, used = np.tile(np.arange(TURN_OCTAVES, dtype=np.int8), (len(counts), 1)), counts.any(axis=1)
     counts = np.pad(counts[used], ((0, 0), (6, 0)))
     is_passed, so_far = np.zeros((TURN_OCTAVES, len(counts)), bool), np.zeros(len(counts))
-    for octave in reversed(range(1, TURN_OCTAVES)):
+    octaves = range(1, np.flatnonzero(counts.any(axis=0)).max(initial=0) - 5)
+    for octave in reversed(octaves):
         own, stronger = counts[:, octave + 6], counts[:, octave : octave + 6]
         far, near = stronger[:, :3].sum(axis=1), stronger[:, 3:].sum(axis=1)
         is_rising = (np.count_nonzero(stronger, axis=1) >= 3) & (far > 1.5 * np.maximum(near, own))
@@ -133,7 +143,7 @@ def _tops_of_ramps(counts: Array, most_first: int) -> Array:
         goes_on = (so_far > 0) & (own <= 3 * so_far) & (own < stronger[:, 4:].max(axis=1))
         is_passed[octave] = begins | goes_on
         so_far = (so_far + own) * is_passed[octave]
-    for octave in range(1, TURN_OCTAVES):
+    for octave in octaves:
         rows = np.flatnonzero(used)[is_passed[octave]]
         tops[rows, octave] = tops[rows, octave - 1]
     return tops

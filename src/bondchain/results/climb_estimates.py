@@ -50,8 +50,9 @@ FAR_EXCESS = 2.6  # That power makes an estimate so many times the usual one, af
 REPEATING_ANGLE, MOST_REPEATS = 1.5, 8
 SPARSE_BOND = 32  # That needs a gap in the spectrum, so a wider bond counts so much less often.
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
-# Single cuts scatter, so a partner nearer than this ratio shows a stall only if its own partner agrees,
-TELLING_RATIO, SAME_CUT = 256, 0.05  # or if both have cut the same to within this share.
+# Single cuts scatter. So a stall that a rung with this ratio would not show counts only with this share,
+TELLING_RATIO, DOUBTFUL_SHARE = 256, 0.25
+SAME_CUT = 0.05  # unless two rungs have cut the same to within this share.
 LEAST_POWER, MOST_POWER = 0.25, 0.5  # The cuts along a chain of gates go as such a power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
@@ -207,7 +208,9 @@ def _lower_by_rule(
     exponents = [FAR_EXPONENT] * len(layers)
     if len(rungs) == 3:
         exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
-    of_points = list(_shared_losses(rungs, layers))
+    # What a cap cuts can be seen to shrink only from a rung with smaller bonds.
+    is_far_below = [Cutting.of(each).is_far_below(Cutting.of(rungs[-1])) for each in rungs[:-1]]
+    of_points = list(_shared_losses(rungs[::2] if is_far_below == [True, False] else rungs, layers))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -277,7 +280,7 @@ def _shared_losses(rungs: Sequence[Result], points: Sequence[int]) -> Iterator[_
     ):
         probes, cuttings = check[-1], list(map(Cutting.of, rungs, check))
         own, cuts, cutting = now[-1] - before[-1], unpack_cuts(probes.cuts), cuttings[-1]
-        stalled = own * _have_stalled(now - before, cuttings)
+        stalled = own * _stalled_shares(now - before, cuttings)
         by_threshold = math.sqrt(cutting.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
         heaviest = np.maximum(cuts["heaviest_at_cap"], by_threshold)
         turns = None if site_total(probes, "inherited_amplitude").any() else probes.turns
@@ -296,18 +299,16 @@ def _shared_losses(rungs: Sequence[Result], points: Sequence[int]) -> Iterator[_
             yield _Shared(paths, so_far, np.minimum(so_far, heaviest), repeats, turns, repeated)
 
 
-def _have_stalled(cuts: Array, rungs: Sequence[Cutting]) -> Array:
-    """The cuts are [rung, bond, layer]."""
+def _stalled_shares(cuts: Array, rungs: Sequence[Cutting]) -> Array:
+    """How much of each cut counts as stalled. The cuts are [rung, bond, layer]."""
     own, other, ratio = cuts[-1], cuts[-2], max(rungs[-2].ratio_to(rungs[-1]), LEAST_RATIO)
-    have_stalled = own > ratio**-STALLED_EXPONENT * other
+    shares = 1.0 * (own > ratio**-STALLED_EXPONENT * other)
     if len(rungs) == 3 and ratio < TELLING_RATIO:
         early_ratio = max(rungs[0].ratio_to(rungs[1]), LEAST_RATIO)
-        share = math.log(TELLING_RATIO / ratio, early_ratio)  # Of the way to the first rung.
-        further = other ** (1 - share) * cuts[0] ** share
-        have_stalled &= (own > TELLING_RATIO**-STALLED_EXPONENT * further) | (
-            abs(own - other) < SAME_CUT * own
-        )
-    return np.asarray(have_stalled)
+        way = math.log(TELLING_RATIO / ratio, early_ratio)  # From the second rung towards the first.
+        is_confirmed = own > TELLING_RATIO**-STALLED_EXPONENT * other ** (1 - way) * cuts[0] ** way
+        shares *= np.where(is_confirmed | (abs(own - other) < SAME_CUT * own), 1, DOUBTFUL_SHARE)
+    return np.asarray(shares)
 
 
 def _repeats(by_octave: Sequence[float] | None, widest: Array) -> Array:

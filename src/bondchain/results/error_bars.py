@@ -104,6 +104,24 @@ def with_errors(result: Result, errors: Errors) -> Result:
     )
 
 
+def with_errors_of(known: Result, result: Result) -> Result:
+    """`known` has the same values, and has been given its errors, if any."""
+    if not (known.error_bars or known.plain_correlation_error_bars):
+        return result
+    of_tables = "plain_correlation_error_bars", "plain_correlation_error_estimates"
+    if series := result.plain_series:
+        names = *of_tables, "plain_error_bars", "plain_error_estimates"
+        series = replace(series, **{name: getattr(known.plain_series, name) for name in names})
+    names = *of_tables, "error_bars", "error_estimates"
+    return replace(
+        result,
+        plain_series=series,
+        not_converged_from=known.not_converged_from,
+        warnings=result.warnings + not_converged_warning(result, known.not_converged_from),
+        **{name: getattr(known, name) for name in names},
+    )
+
+
 def with_missing_estimates(result: Result) -> Result:
     """For a ladder that was saved with bars, but with neither estimates nor the probes that they need.
 

@@ -40,7 +40,7 @@ from bondchain.results.members import SMALL_MEMBERS, ListOutline, cap_and_circui
 from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung
 from bondchain.results.time_steps import for_truncation, with_step_errors
-from bondchain.results.tolerance import RungSearch, judge, met_until, rung_of, why_not_met
+from bondchain.results.tolerance import Judged, RungSearch, judge, met_until, rung_of, why_not_met
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 PLAIN_MEMBER = 0  # A finished run that has been given more caps. It lacks probes, and so is no rung.
@@ -222,7 +222,7 @@ class Tolerance(_LadderPolicy):
         if not whole:
             return self._join(Climb(), [replace(results[max(results, key=fineness)], probes=[])])
         own = [results[member] for member in whole]
-        judged = [judge(own[: at + 1]) for at in range(len(own))]
+        judged = [self._judged(whole[:count], own[:count]) for count in range(1, len(own))] + [judge(own)]
         today = tuple(rung_of(member, each, own) for member, each in zip(whole, judged, strict=True))
         if whole != climb.whole_rungs:
             climb = Climb(today)
@@ -235,6 +235,11 @@ class Tolerance(_LadderPolicy):
         until = met_until(last, ladder.tolerance or 0, ladder.trust, judged[-1].by_point)
         last = replace(last, tolerance_met_until=until)
         return self._join(climb, [*(each.result for each in judged[:-1]), last])
+
+    def _judged(self, members: Sequence[int], results: Sequence[Result]) -> Judged:
+        """A policy that has only been asked to combine has no search."""
+        search: RungSearch | None = getattr(self, "_search", None)
+        return (search and search.recall(members, results[-1])) or judge(results)
 
 
 class WithLongerStep(_LadderPolicy):

@@ -24,7 +24,7 @@ from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND, Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import MOST_BOND, Array
 from bondchain.readout.point import Point
-from bondchain.readout.request import Request, cut_name
+from bondchain.readout.request import Request, cut_name, series_layers
 from bondchain.results.assembly import assemble
 from bondchain.results.climb_estimates import (
     MOST_RATIO,
@@ -33,7 +33,7 @@ from bondchain.results.climb_estimates import (
     partners_of,
     parts_of_estimates,
 )
-from bondchain.results.error_bars import with_error_bars
+from bondchain.results.error_bars import with_error_bars, with_errors_of
 from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import (
@@ -60,6 +60,7 @@ DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
 SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 9, 12
+MANY_POINTS = 64  # With so many and tiny bonds, a finer rung takes hardly longer, so all leaps are long.
 ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.47, "bars": 0.45}  # Of the threshold.
 MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
@@ -72,6 +73,7 @@ PATH_PER_TOLERANCE: Mapping[Trust, float] = {"estimate": 10, "bars": 0.25}
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its bonds.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
+KEPT_VALUES = 2**16  # A search keeps the errors of a rung that has no more, over all its points.
 LONGEST_NAME = 80  # Of an observable, in a status.
 
 PointsByRung = Mapping[int, Sequence[Point]]
@@ -164,7 +166,9 @@ class RungSearch:
         self._header, self._truncation, self._request = header, truncation, request
         sums = Terms(replace(request, correlations=()), header).parts()
         self._scale = max(float(part.scale.max(initial=bool(request.correlations))) for part in sums)
+        self._has_many_points = len(series_layers(request, header)) >= MANY_POINTS
         self._ended: dict[tuple[int, ...], _EndedRung] = {}  # By the rungs up to it.
+        self._judged: dict[tuple[int, ...], Judged] = {}  # Likewise, if they are small.
 
     def climb(self, points: PointsByRung) -> Climb:
         """`points` has, for each rung that was begun, those that it has read so far, in order."""
@@ -210,7 +214,14 @@ class RungSearch:
             judged, cutting = judge(results), Cutting.of(results[-1])
             rung, by_cap = rung_of(members[-1], judged, results), self._misses_by_cap(results[-1])
             self._ended[members] = _EndedRung(rung, cutting, *judged[2:5], by_cap)
+            if len(judged.by_point) * Terms(self._request, self._header).value_count <= KEPT_VALUES:
+                self._judged[members] = judged._replace(result=replace(judged.result, probes=[]))
         return self._ended[members]
+
+    def recall(self, members: Sequence[int], last: Result) -> Judged | None:
+        """What `judge` would say of these rungs' results, if that is known."""
+        known = self._judged.get(tuple(members))
+        return known and known._replace(result=with_errors_of(known.result, last))
 
     def _misses_by_cap(self, result: Result) -> bool:
         """A cap that binds only after the first point that misses is not why that one does."""
@@ -304,8 +315,8 @@ class RungSearch:
         if last.cutting.is_at_cap and last.cutting.cap >= self._limit // 2:
             leap = max(leap, LEAP)  # Any further rung costs about the same.
         elif not can_estimate(cuttings):
-            is_tiny = last.cutting.widest <= FIRST_CAP  # A finer rung then takes hardly longer.
-            leap = max(GAP, min(2 * GAP, needed - GAP) * is_tiny)
+            is_mostly_reading = self._has_many_points and last.cutting.widest <= FIRST_CAP
+            leap = max(GAP, min(LAST_LEAP, needed - GAP)) if is_mostly_reading else GAP
         elif cuttings[-2].threshold / last.cutting.threshold * 2**leap > MOST_RATIO:
             leap = max(leap, GAP)  # Or the next would be compared with too coarse a rung.
         # While rungs are cheap they aim at the worst case, which needs no comparison across the leap.
