@@ -62,7 +62,7 @@ def turns_for_header(unfused: Array | float, fused: Operations, options: Compile
 
 
 def _as_they_count(unfused: Array) -> list[Array]:
-    """A field makes no pair by itself, so one that is weak only by chance, as in disorder, counts as the others.
+    """A field makes no pair by itself. One that is weak by chance, as in disorder, counts as the others.
 
     On a qubit whose gates all keep the count of ones, none counts: it opens no way that was closed.
     """
