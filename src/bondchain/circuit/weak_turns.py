@@ -66,7 +66,7 @@ def _as_they_count(unfused: Array) -> list[Array]:
 
     On a qubit whose gates all keep the count of ones, none counts: it opens no way that was closed.
     """
-    of_one, of_two, changes = unfused[:, unfused.any(axis=0).any(axis=1)]
+    of_one, of_two, changes = unfused[:, np.flatnonzero(unfused.sum(axis=(0, 2)))]
     of_one, of_two = (_moved(each, _tops_of_ramps(_counts(each), FIRST_GATES)) for each in (of_one, of_two))
     of_one = _moved(of_one, _tops_of_ramps(np.count_nonzero(of_one, axis=0)[None], FIRST_QUBITS))
     return [of_one * changes.any(axis=1, keepdims=True), of_two]

@@ -8,11 +8,11 @@ estimate has four parts. A cut's *amplitude* is the root of the share of the wei
                                              q is fitted to the three rungs, and is at most 1/2. A value that
                                              has moved nearly as far as the cuts allow gets their worst
     stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
-              threshold, each held against the same gate's (mps/cuts.py)
+              threshold, each held against the same gate's in the coarser rungs (mps/cuts.py)
     weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it;
               or all those that one qubit gets, if that is more: a slow resonance adds them up
     heaviest  the amplitude of the heaviest state that was dropped, and up to eight times that for a distant
-              string, by how small the steps are
+              string, by how small the steps and the bonds are
 
 The last three count within the value's light cone. The estimate is the larger of the last and the sum of the
 others, and then gets what no rung can lower: the floor, and the worst that a saved start state's losses can
