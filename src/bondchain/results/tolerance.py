@@ -9,7 +9,7 @@ So a default climb can be cut short at any time, and then has the very result of
 
 Most of the time goes into the last rung. Errors go as the root of the threshold, so each rung forecasts the
 one that will do, and the next leaps towards that. A rung's cap is a generous guess at its bonds, and so binds
-only at the limit or at three quarters of it. journal/readout/climb.md has the measurements.
+only at the limit, or at half or three quarters of it. journal/readout/climb.md has the measurements.
 """
 
 import math
@@ -68,6 +68,7 @@ SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach
 SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little,
 WHOLE_SHARE = 0.999  # and with this one nothing, even at the early points of a series.
 STALLED_SHARE = 0.9  # Nor does it, if the last rung at the limit has left this share of the estimate.
+FAR_OFF = 0.25  # An error of this share of a value's coefficients.
 # A point will probably miss once the cuts along a chain of gates add up to so many tolerances.
 PATH_PER_TOLERANCE: Mapping[Trust, float] = {"estimate": 10, "bars": 0.25}
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
@@ -284,7 +285,7 @@ class RungSearch:
         leap, may_do = self._leap(ended, stage)
         # A rung at the limit is dear, and needs a partner well below it. So only the last should go there,
         # unless rungs are so tiny that their number counts for more than their bonds.
-        held = int(FAR_ENOUGH * limit)
+        held = self._cap_of_partner(ended)
         if not may_do and footing.cap <= held and last.cutting.work_s > CHEAP_S / 100:
             if last.misses_by_cap and footing.cap == held:
                 leap = LEAP
@@ -296,6 +297,13 @@ class RungSearch:
         if step == LAST_STEP or len(ended) + 1 >= MOST_RUNGS:
             step, cap, limit = LAST_STEP, self._limit, self._limit
         return Footing(step, NO_DRIFT if stage == "bars" else self._drift_halvings, min(cap, limit)).number
+
+    def _cap_of_partner(self, ended: Sequence[_EndedRung]) -> int:
+        """A wider one tells more. But while values are far off, the limit will probably not do anyway."""
+        last, half = ended[-1], self._limit // 2
+        is_near = can_estimate([each.cutting for each in ended]) and last.likely.own < FAR_OFF * self._scale
+        is_worth_it = last.cutting.cap > half or (is_near and not last.cutting.is_at_cap)
+        return int(FAR_ENOUGH * self._limit) if is_worth_it else half
 
     def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> tuple[int, bool]:
         """In steps, and whether that may do. If not, it ends far enough below the last to be its partner."""
