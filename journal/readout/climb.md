@@ -3,6 +3,8 @@
 **The problem.** A climb in the cap, held to the worst case, cost 4 to 260 times the cheapest run that met the tolerance, and ended with errors a thousand times below it. [tolerance.md](tolerance.md) has that design.
 A [threshold](../gate/threshold.md) reaches an error about five times sooner than a cap, and the error goes as its root, so a climb in it can forecast where it will end.
 
+Some of these rules were later narrowed, [where they stalled](stalled-estimates.md).
+
 ## The rule for the estimates
 
 A prototype scored rules on recorded rungs of about 5,900 small circuits, at four tolerances each. These are its false claims as the conditions are added, with the worst error in tolerances.

@@ -111,7 +111,7 @@ def test_a_cut_that_only_the_nearer_rung_shows_to_have_stalled_counts_in_part():
 
 
 def test_only_a_narrow_bond_repeats_its_heaviest_state_in_full():
-    assert climb_estimates._repeats(None, np.array([0, 32, 128, 1024])).tolist() == [8, 8, 2, 1]
+    assert climb_estimates._repeats(None, np.array([0, 64, 256, 1024])).tolist() == [8, 8, 2, 1]
 
 
 def test_estimates_alone_do_not_work_out_how_losses_travel(monkeypatch):

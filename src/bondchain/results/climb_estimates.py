@@ -48,7 +48,7 @@ SEEN_SPAN, FAR_EXPONENT = 2, 0.3
 FAR_EXCESS = 2.6  # That power makes an estimate so many times the usual one, after a last leap of 8 steps.
 # All rungs lose the same faint part of such a string again and again, for about so long a turn of the gates.
 REPEATING_ANGLE, MOST_REPEATS = 1.5, 8
-SPARSE_BOND = 32  # That needs a gap in the spectrum, so a wider bond counts so much less often.
+SPARSE_BOND = 64  # That needs a gap in the spectrum, so a wider bond counts so much less often.
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
 # Single cuts scatter. So a stall that a rung with this ratio would not show counts only with this share,
 TELLING_RATIO, DOUBTFUL_SHARE = 256, 0.25
