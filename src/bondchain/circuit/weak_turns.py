@@ -38,7 +38,7 @@ def turns_by_octave(operations: Operations, options: CompileOptions) -> Array | 
     if not options.notes_turns:
         return 0.0
     kinds = (1, _from_pauli), (2, _from_product), (1, _from_flip_or_phase), (2, _of_other_counts)
-    of_one, of_two, *changes = (_Turns.of(operations, *kind).by_qubit() for kind in kinds)
+    of_one, of_two, *changes = (_GateTurns.of(operations, *kind).by_qubit() for kind in kinds)
     return np.array([of_one, of_two, sum(changes)])
 
 
@@ -46,13 +46,16 @@ def turns_for_header(unfused: Array | float, fused: Operations, options: Compile
     """Strong gates that nearly cancel are weak once they are fused."""
     found: dict[str, Array] = {}
     if options.notes_turns or options.notes_pair_turns:
-        of_pairs = _Turns.of(fused, 2, _from_product)
+        of_pairs = _GateTurns.of(fused, 2, _from_product)
         rows = min(fused.rows[:, :2].max(initial=0) + 1, QUBIT_ROWS)
         found["pair_turns"] = np.trim_zeros(of_pairs.by_qubit(rows).max(axis=0), "b")
         if options.notes_turns:
-            parts = _Turns.of(fused, 2, _of_lesser_part).without_ramps().far_below(of_pairs).by_qubit(rows)
+            parts = (
+                _GateTurns.of(fused, 2, _of_lesser_part).without_ramps().far_below(of_pairs).by_qubit(rows)
+            )
             now = [
-                each.without_ramps().by_qubit(rows) for each in (_Turns.of(fused, 1, _from_pauli), of_pairs)
+                each.without_ramps().by_qubit(rows)
+                for each in (_GateTurns.of(fused, 1, _from_pauli), of_pairs)
             ]
             before = _as_they_count(unfused) if isinstance(unfused, np.ndarray) else now
             found["turns"] = np.maximum(*((one + two / 2).sum(axis=0) for one, two in (before, now)))
@@ -72,7 +75,7 @@ def _as_they_count(unfused: Array) -> list[Array]:
     return [of_one * changes.any(axis=1, keepdims=True), of_two]
 
 
-class _Turns(NamedTuple):
+class _GateTurns(NamedTuple):
     """Of gates on equally many qubits. Each array is by gate."""
 
     qubits: Array
@@ -80,7 +83,7 @@ class _Turns(NamedTuple):
     octaves: Array
 
     @classmethod
-    def of(cls, operations: Operations, width: int, shares_of: Callable[[Array], Array]) -> "_Turns":
+    def of(cls, operations: Operations, width: int, shares_of: Callable[[Array], Array]) -> "_GateTurns":
         """`shares_of` gives the share of a matrix's weight that is its turn."""
         rows = operations.rows[np.count_nonzero(operations.rows[:, :2] != NONE, axis=1) == width]
         counts = np.bincount(rows[:, 2])
@@ -97,14 +100,14 @@ class _Turns(NamedTuple):
             reduce(np.add, (self._sums(each % QUBIT_ROWS, row_count) for each in self.qubits.T))
         )
 
-    def without_ramps(self) -> "_Turns":
+    def without_ramps(self) -> "_GateTurns":
         """Each pair has a ramp of its own, so that a weak link does not pass for part of its neighbour's."""
         first, last = self.qubits[:, 0].astype(np.int64), self.qubits[:, -1]
         rows = (np.minimum(first, last) + (self.qubits.max(initial=0) + 1) * abs(last - first)) % PAIR_ROWS
         tops = _tops_of_ramps(_counts(self._sums(rows, rows.max(initial=0) + 1)), FIRST_GATES)
         return self._replace(octaves=tops[rows, self.octaves])
 
-    def far_below(self, gates: "_Turns") -> "_Turns":
+    def far_below(self, gates: "_GateTurns") -> "_GateTurns":
         """Of these gates' parts, the weak ones."""
         is_weak = np.maximum(self.angles, np.exp2(-self.octaves, dtype=float)) < WEAK_PART * gates.angles
         return self._replace(angles=self.angles * is_weak)
