@@ -49,17 +49,17 @@ These are replays of the twelve circuits, at five tolerances each. The time is o
 
 | Family | Seconds at the cap | Met | Climb ÷ cap | Largest estimate ÷ largest error |
 |---|---|---|---|---|
-| `pump` | 5.8 | yes, yes | 1.84, 1.23 | 20, 6 |
-| `triangular` | 6.7 | yes, yes | 2.66, 1.72 | 33, 11 |
-| `hubbard` | 2.7 | yes, yes | 2.80, 1.87 | 44, 11 |
-| `heisenberg_ladder` | 4.3 | yes, yes | 0.97, 0.88 | 4, 4 |
+| `pump` | 5.8 | yes, yes | 1.84, 1.14 | 20, 6 |
+| `triangular` | 6.7 | yes, yes | 2.66, 1.71 | 33, 11 |
+| `hubbard` | 2.7 | yes, yes | 2.80, 1.89 | 44, 11 |
+| `heisenberg_ladder` | 4.3 | yes, yes | 0.97, 0.90 | 4, 4 |
 | `kitaev` | 4.1 | yes, yes | 0.67, 0.66 | 9, 9 |
-| `domain_wall` | 3.6 | yes, yes | 2.96, **3.86** | 12, 7 |
-| `graph_anneal`, to 5e-6 | 0.1 | **no, no** | 6.56, **6.89** | 143, 143 |
-| Mean | | | 2.64, 2.45 | |
-| ... without the last | | | 1.98, 1.70 | |
+| `domain_wall` | 3.6 | yes, yes | 2.96, **4.26** | 12, 7 |
+| `graph_anneal`, to 5e-6 | 0.1 | **no, no** | 6.56, **7.03** | 143, 143 |
+| Mean | | | 2.64, 2.51 | |
+| ... without the last | | | 1.98, 1.76 | |
 
-So the aim of 1.5 in the mean, and 3 in each, **is missed.** The ramp on 96 qubits now takes 0.1 capped runs. The lattice takes 1.9 and meets its tolerance, where it took 8.9 and did not.
+So the aim of 1.5 in the mean, and 3 in each, **is missed.** The ramp on 96 qubits now takes 0.1 capped runs. The lattice takes about 2 and meets its tolerance, where it took 8.9 and did not.
 
 ## Is any claim less safe?
 
@@ -70,7 +70,7 @@ So the aim of 1.5 in the mean, and 3 in each, **is missed.** The ramp on 96 qubi
 | Every triple of rungs of 36 traps, 8 seeds each, likewise: triples with a value outside its estimate, of 2,756 | 4, for 3 before |
 | The same of the hard and everyday families, one seed each, of 825 | 1, by 1.73, as before. Of the 127 whose cap binds, the worst was at 0.72 |
 
-Three of those false claims are the tuned mask's, as before. The fourth was new: the heaviest state then repeated in full only up to bond 32, and 2 of 40 disguised pairs fooled that. With 64 none of 140 does, as before. **The tables above were made with 32.** With 64, a routed grid may miss a tolerance below twice the cap's error.
+Three of those false claims are the tuned mask's, as before. The fourth was new: the heaviest state then repeated in full only up to bond 32, and 2 of 40 disguised pairs fooled that. With 64 none of 140 does, as before. The replays and these checks were made with 32. With 64, a routed grid may miss a tolerance below twice the cap's error.
 
 Four new traps try the gates that no longer count. Two of them have a rung outside its estimate under the old rule too, though no climb has claimed one. `ramped_resonance` is off by 2.2 estimates after a leap of 8. In `weak_fields`, an echo, one triple was off by 1.12, and **is now off by 1.56,** since its stall is a doubtful one.
 
@@ -83,6 +83,6 @@ Four new traps try the gates that no longer count. Two of them have a rung outsi
 
 ## Many points in time
 
-Six spins at 401 times took 29 to 39 s, of which judging was three quarters. It now takes 10 s, against 0.23 s without a tolerance.
+Six spins at 401 times took 29 to 39 s, of which judging was three quarters. It now takes 10 to 13 s, against 0.3 s without a tolerance.
 Losses that travel are worked out only for the bars. A small climb keeps each rung's errors, and judges only the last again. With 64 points or more and bonds of at most 16, the first leaps are long too.
 For all tiny bonds, that last change gained next to nothing. What is left is Python's overhead, about 3 ms for each point of each rung.
