@@ -1,8 +1,8 @@
 """Make data/37afcbba-evolved.tar.xz: states that were saved before states noted the error of a time step.
 
-    .venv/bin/python -m tests.release.make_evolved_states PYTHON_OF_37afcbba
+    .venv/bin/python -m tests.release.make_evolved_states PYTHON_OF_37afcbba PYTHON_OF_1ff255f4
 
-make_run_folders.py says how to get such an interpreter.
+The latter had no `evolve`, and makes data/1ff255f4-held.tar.xz. make_run_folders.py says how to get them.
 """
 
 import subprocess
@@ -25,8 +25,17 @@ for _ in range(30):
     circuit.rx(0.3, range(4)), circuit.rzz(0.3, range(3), range(1, 4))
 bondchain.run(circuit, 4, save_state="of-circuit", **options)
 """
+BEFORE_EVOLVE = """
+import bondchain, qiskit
+circuit = qiskit.QuantumCircuit(4)
+for _ in range(30):
+    circuit.rx(0.3, range(4)), circuit.rzz(0.3, range(3), range(1, 4))
+bondchain.run(circuit, 4, cutoff=0, keep_state=True, progress=False).state.save("held")
+"""
 
 if __name__ == "__main__":
-    with TemporaryDirectory() as scratch:
-        subprocess.run([Path(sys.argv[1]).absolute(), "-c", PROGRAM], cwd=scratch, check=True)
-        pack(Path(scratch), DATA / "37afcbba-evolved.tar.xz")
+    archives = {"37afcbba-evolved": PROGRAM, "1ff255f4-held": BEFORE_EVOLVE}
+    for python, (name, program) in zip(sys.argv[1:], archives.items(), strict=True):
+        with TemporaryDirectory() as scratch:
+            subprocess.run([Path(python).absolute(), "-c", program], cwd=scratch, check=True)
+            pack(Path(scratch), DATA / f"{name}.tar.xz")

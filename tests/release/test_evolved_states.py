@@ -43,3 +43,8 @@ def test_other_states_are_not_charged_for_such_steps(tmp_path):
     assert read(tmp_path / "exact").errors.max() < 1e-8
     own = bondchain.evolve(ISING, TIME, 4, step=0.01, save_state=tmp_path / "fine", **options)
     assert read(tmp_path / "fine").compiler_error < 2 * (own.step_distance + own.compiler_error)
+
+
+def test_a_state_of_a_release_without_evolve_is_not_charged_for_steps(tmp_path):
+    unpack("1ff255f4-held", tmp_path)
+    assert read(tmp_path / "held").errors.max() < 1e-8

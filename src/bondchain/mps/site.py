@@ -155,10 +155,11 @@ def gates_of_evolution(file: IO[bytes], may_be_cooled: bool) -> float:
     """The most that a site of this shard has had, if an earlier release's `evolve` may have saved it.
 
     That reset the clocks, as any `State` does. A ground state has had its losses cleared too.
+    No release had an `evolve` before its shards had `bond_gates`.
     """
     with zipfile.ZipFile(file) as shard:
         table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
-    if "earlier_gates" not in (table.dtype.names or ()) or table["clock"].any():
+    if "bond_gates" not in (table.dtype.names or ()) or table["clock"].any():
         return 0.0
     if may_be_cooled and not table["discarded_amplitude"].any():
         return 0.0
