@@ -115,3 +115,9 @@ def test_a_long_sum_of_terms_that_do_not_commute_is_within_its_range():
     operator = SparsePauliOp.from_sparse_list(terms, 10)
     lowest = np.linalg.eigvalsh(operator.to_matrix().real)[0]
     assert bondchain.run(melting_wall(), 3, operator, progress=False).values[0] >= lowest - 1e-8
+
+
+def test_a_long_energy_needs_no_eigenvalues_while_basis_states_reach_its_value(monkeypatch):
+    terms = terms_of(" + ".join(f"{1 + q / 37} {p}{q} {p}{q + 1}" for q in range(30) for p in "XYZ"))
+    monkeypatch.setattr(np.linalg, "eigvalsh", lambda _: pytest.fail("a part was diagonalised"))
+    assert Ranges({"o": terms}).clipped({"o": -30.0}) == {"o": -30.0}

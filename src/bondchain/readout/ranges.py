@@ -67,7 +67,7 @@ class Ranges:
 
 
 def range_of(terms: PauliSum, is_inner: bool = False) -> Range:
-    """An inner one lies within the other, and on a few qubits needs no eigenvalues."""
+    """An inner one lies within the other, and needs no eigenvalues."""
     constant = math.fsum(weight for weight, string in terms if not string)
     parts = [(constant, constant)]
     for group in _groups(terms):
@@ -124,9 +124,13 @@ def _range_of_group(terms: _Terms, is_inner: bool) -> Range:
         return found
     if not scale:
         return 0.0, 0.0
+    if count > MOST_SPLIT_QUBITS:
+        return -scale, scale
+    if is_inner:
+        return _range_of_basis_states(terms, count)
     if count > MOST_DENSE_QUBITS:
-        return _range_by_parts(terms, count) if count <= MOST_SPLIT_QUBITS else (-scale, scale)
-    return _range_of_basis_states(terms, count) if is_inner else _range_of_dense(terms, count, scale)
+        return _range_by_parts(terms, count)
+    return _range_of_dense(terms, count, scale)
 
 
 # Each member of a sweep asks again. The terms are the keys, so only few long groups are remembered.
