@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3, qpy, transpile
 from qiskit.circuit import Gate, Parameter
-from qiskit.circuit.library import PauliEvolutionGate
+from qiskit.circuit.library import PauliEvolutionGate, XXPlusYYGate
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
 from qiskit.synthesis import LieTrotter
 
@@ -134,3 +134,9 @@ def test_forty_projectors_along_x_on_twelve_qubits_are_read():
     (circuit := QuantumCircuit(12)).h(range(12))
     labels = [f"{number:012b}".replace("0", "+").replace("1", "-") for number in range(40)]
     assert run(circuit, 2, list(map(SparseObservable, labels))).values == pytest.approx([1] + [0] * 39)
+
+
+@open_bug("Qiskit labels such gates itself")
+def test_a_label_ends_the_warning_of_an_ideal_gate():
+    (circuit := unused.circuit_of("cz")).append(XXPlusYYGate(0.3, label="ideal"), [0, 1])
+    assert unused.OF_SOME_GATES not in unused.run(circuit, unused.model_of("cz")).warnings

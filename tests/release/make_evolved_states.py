@@ -2,7 +2,8 @@
 
     .venv/bin/python -m tests.release.make_evolved_states PYTHON_OF_37afcbba PYTHON_OF_1ff255f4
 
-The latter had no `evolve`, and makes data/1ff255f4-held.tar.xz. make_run_folders.py says how to get them.
+Each also saves a circuit's state by `State.save`, for data/*-held.tar.xz. The latter had no `evolve`.
+make_run_folders.py says how to get such interpreters.
 """
 
 import subprocess
@@ -25,7 +26,7 @@ for _ in range(30):
     circuit.rx(0.3, range(4)), circuit.rzz(0.3, range(3), range(1, 4))
 bondchain.run(circuit, 4, save_state="of-circuit", **options)
 """
-BEFORE_EVOLVE = """
+HELD = """
 import bondchain, qiskit
 circuit = qiskit.QuantumCircuit(4)
 for _ in range(30):
@@ -34,8 +35,12 @@ bondchain.run(circuit, 4, cutoff=0, keep_state=True, progress=False).state.save(
 """
 
 if __name__ == "__main__":
-    archives = {"37afcbba-evolved": PROGRAM, "1ff255f4-held": BEFORE_EVOLVE}
-    for python, (name, program) in zip(sys.argv[1:], archives.items(), strict=True):
+    later, earlier = sys.argv[1:]
+    for python, name, program in (
+        (later, "37afcbba-evolved", PROGRAM),
+        (later, "37afcbba-held", HELD),
+        (earlier, "1ff255f4-held", HELD),
+    ):
         with TemporaryDirectory() as scratch:
             subprocess.run([Path(python).absolute(), "-c", program], cwd=scratch, check=True)
             pack(Path(scratch), DATA / f"{name}.tar.xz")
