@@ -17,9 +17,10 @@
 | `runtime/net/link_meter.py` | Packets that cross at under 1/16 of the figure for a second start a measurement in their direction. The figure falls if all bursts with both partners are as slow, for 3 s |
 | `placement/balancer.py` | It moves off such a node of a group as off an owner, unless its memory is needed, and `nodes_reason` names it |
 | `node/group_links.py` | A node's cargoes together get the time that a site of their bytes would. Then the rules for sites warn, pause and restart |
-| `run/slow_links.py`, `run/health.py` | The warning names the link. If a leaver's share would take longer to cross than a restart and a minute, the run restarts without it |
+| `run/slow_links.py`, `run/health.py` | The warning names the link. If a leaver's share would take longer to cross than a restart and a minute, the run restarts without it: after a grace period if its packets are overdue, and else once it has taken that long |
 
 **Wrong guesses.** Watching only what a node sends took 18 to 28 s, since a member first fetches. And bursts of 1 MiB never ended at 40 kB/s, so the sound receivers were blamed in turn. A smaller burst now goes first.
+The restart first went by the link's figure alone. The simulator's seeds with long gates then rolled runs back whose leaver had a wrong figure, and was doing well.
 Slow bursts alone are no proof: in the queue of a busy link they can be over ten times too slow (argued).
 
 **Test.** The last three in `tests/simulation/test_choosing_members.py`, and `test_a_busy_link_is_called_slow_only_if_packets_and_bursts_both_keep_crawling` in `tests/runtime/net/test_link_meter.py`.

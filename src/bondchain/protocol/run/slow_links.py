@@ -10,6 +10,7 @@ ends, and so knows whether anything still crosses: a payload has arrived, or a b
 
 import math
 from collections import Counter
+from collections.abc import Iterator
 
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.ledger import AttemptPlan
@@ -32,7 +33,8 @@ class LinkWaits:
         self._crossed_s: dict[frozenset[str], float] = {}  # When anything last did, between two nodes.
         self._links: dict[str, LinkSpeed] = {}  # By participant, as they were last measured,
         self.slow: dict[str, LinkSpeed] = {}  # and those that are far worse than most.
-        self._leaving_since_s: dict[str, float] = {}  # Of those of them that the layout no longer names.
+        self._leaving: list[str] = []  # Those of them that the layout no longer names.
+        self._crawling_s: dict[str, tuple[float, float]] = {}  # From and to when bytes have held those up.
         self._unanswered = Counter[str]()  # By node: how many links with it were overdue, when any last was.
 
     def observe(self, plan: AttemptPlan, reports: Reports) -> None:
@@ -40,7 +42,7 @@ class LinkWaits:
         if attempt != self._attempt:
             self._attempt, self._seen_s, self._share = attempt, now_s, 0.0
             self._last_reports, self._crossed_s = {}, {}
-            self._leaving_since_s, self._unanswered = {}, Counter()
+            self._crawling_s, self._unanswered = {}, Counter()
         self._note_crossings(reports)
         self._note_slow_links(plan, reports)
         keep, self._seen_s = math.exp(-min(1.0, now_s - self._seen_s) / LATELY_S), now_s
@@ -56,18 +58,21 @@ class LinkWaits:
         return self._roster.clock.now_s - self._crossed_s.get(frozenset((one, other)), -math.inf)
 
     def too_slow_to_leave(self, share_bytes: float, restart_s: float) -> dict[str, float]:
-        """The leavers that would hold the run up for longer than a restart, each with when it began to."""
+        """The leavers that would hold the run up for longer than a restart, each with when it began to.
+
+        A figure may be wrong. So unless its packets are overdue, a leaver must have taken that long already.
+        """
         return {
             name: since_s
-            for name, since_s in self._leaving_since_s.items()
-            if self._roster.clock.waited_s(since_s) > self._roster.grace_s
+            for name, (since_s, until_s) in self._crawling_s.items()
+            if until_s - since_s > (self._roster.grace_s if self._is_overdue(name) else restart_s)
             and LEAVING_CROSSINGS * share_bytes / self.slow[name].bytes_per_s > restart_s
         }
 
     def warning(self, attempt: int) -> str:
         if attempt != self._attempt:
             return ""
-        if names := sorted(self.slow if self._share > 0.5 else self._leaving_since_s):
+        if names := sorted(self.slow if self._share > 0.5 else self._leaving):
             return f"the run waits for the link of {name_some(names)}, which is slow: {self.slow[names[0]]}"
         if self._share <= 0.5:
             return ""
@@ -87,9 +92,26 @@ class LinkWaits:
         if links != self._links:
             self._links, typical = links, typical_link(links.values())
             self.slow = {name: link for name, link in links.items() if is_far_worse(link, typical)}
-        leaving = (name for name in self.slow if plan.participants[name].left is not None)
-        now_s = self._roster.clock.now_s
-        self._leaving_since_s = {name: self._leaving_since_s.get(name, now_s) for name in leaving}
+        self._leaving = [name for name in self.slow if plan.participants[name].left is not None]
+        now_s, before, self._crawling_s = self._roster.clock.now_s, self._crawling_s, {}
+        for name in self._leaving:
+            since_s, until_s = before.get(name, (now_s, -math.inf))
+            if any(name in link for link in self._links_in_use(reports)):
+                self._crawling_s[name] = since_s, now_s
+            elif now_s - until_s <= 2 * HEARD_WITHIN_S:
+                self._crawling_s[name] = since_s, until_s
+
+    def _is_overdue(self, name: str) -> bool:
+        return any(name in link for link in self._links_in_use(self._last_reports, only_overdue=True))
+
+    def _links_in_use(self, reports: Reports, only_overdue: bool = False) -> Iterator[tuple[str, str]]:
+        """Of nodes that answer, with bytes under way. A leaver may as well be waiting for a long gate."""
+        roster = self._roster
+        for sender, report in reports.items():
+            moving = () if only_overdue else roster.nodes[sender].report.moving_backlogs
+            for peer in reports.keys() & {*report.unanswered_s, *moving}:
+                if roster.responsive(sender) and roster.responsive(peer):
+                    yield sender, peer
 
     def _note_crossings(self, reports: Reports) -> None:
         roster = self._roster
