@@ -1,5 +1,6 @@
 """The trash of a real folder. Tests of its room use a small tmpfs, in a mount namespace of their own."""
 
+import asyncio
 import errno
 import io
 import json
@@ -9,9 +10,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -255,9 +259,39 @@ def test_an_upload_whose_copies_can_never_fit_into_a_quota_is_refused_at_once(
     disk._system.folders_of_copies = lambda: [tmp_path, tmp_path / "other"] * (machine_count - 1)
     process = SimpleNamespace(disk=disk, file_system=disk._system)
     (submissions := Submissions.__new__(Submissions))._process = process
+    submissions._prepare_in_turn = MagicMock()
+    shard = SimpleNamespace(stat=lambda: SimpleNamespace(st_size=size_mib * MIB))
     with nullcontext() if could_fit else pytest.raises(BeyondShare):
-        submissions._check_has_room_for_copies(size_mib * MIB)
+        submissions._prepare_with_room(None, SimpleNamespace(parts={"state": [shard]}), "incoming_a")
+    assert submissions._prepare_in_turn.called == could_fit
     assert len(disk.trash.jobs()) == 4 and not disk.scan(())
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "size_mib", "could_fit"), [(1, 4, True), (1, 5, False), (2, 2, True), (2, 4, False)]
+)
+def test_an_upload_that_a_quota_cuts_short_is_refused_for_good_only_if_no_erasing_would_fit_it(
+    disk, quota, tmp_path, monkeypatch, machine_count, size_mib, could_fit
+):
+    """The trash gives way for any other refusal."""
+
+    async def stream():
+        yield b'--b\r\nContent-Disposition: form-data; name="state"\r\n\r\n' + bytes(1000)
+
+    def refuse(*_, **__):
+        raise OSError(errno.EDQUOT, "Disk quota exceeded")
+
+    disk._system.folders_of_copies = lambda: [tmp_path, tmp_path / "other"] * (machine_count - 1)
+    process = SimpleNamespace(disk=disk, file_system=disk._system, disk_root=tmp_path, term=Mock())
+    (submissions := Submissions.__new__(Submissions))._process = process
+    submissions._folder, submissions._under_way, submissions._held_bytes = "incoming_a", Counter(), {"": {}}
+    headers = {"content-type": "multipart/form-data; boundary=b", "content-length": str(size_mib * MIB)}
+    request, caller = Mock(headers=headers, stream=stream), SimpleNamespace(user="", operator=True)
+    monkeypatch.setattr(Path, "touch", refuse)
+    with ThreadPoolExecutor() as submissions._threads, pytest.raises(OSError) as refusal:
+        asyncio.run(submissions._submit(caller, request, asyncio.Event(), asyncio.Event()))
+    assert refusal.value.errno == errno.EDQUOT and isinstance(refusal.value, BeyondShare) != could_fit
+    assert len(disk.trash.jobs()) == 4
 
 
 def on_a_small_disk(folder, scene, options="size=100m"):

@@ -263,7 +263,7 @@ class Submissions:
         except OSError as error:
             if error.errno in NO_ROOM and not isinstance(error, BeyondShare):
                 await on_thread(self._clean_up, folder, share)
-                await on_thread(self._check_could_take, COPIES_OF_UPLOAD * size)
+                await on_thread(self._check_could_start_over, size)
             raise
         finally:
             self._under_way[caller.user] -= 1
@@ -311,6 +311,10 @@ class Submissions:
     def _check_has_room_for_copies(self, size_bytes: int) -> None:
         if self._process.disk.trash.shared_size_bytes():
             self._check_could_take(self._process.file_system.missing_copy_count() * size_bytes)
+
+    def _check_could_start_over(self, upload_bytes: int) -> None:
+        """An upload stays in its own folder until its copies are saved."""
+        self._check_could_take((1 + self._process.file_system.missing_copy_count()) * upload_bytes)
 
     def _check_could_take(self, size_bytes: int) -> None:
         if not self._process.file_system.could_take(lambda: size_bytes):
