@@ -17,6 +17,7 @@ CANCELLED, WHY = {"event": "extension_cancelled"}, "its extension was cancelled"
 TIGHT, DONE = Ladder((64,), 1e-9), {"event": "done"}
 TO_TIGHT, TO_LOOSER = (TO_BARS | {"caps": [64], "tolerance": each} for each in (1e-9, 1e-3))
 FROM_BARS = {"before": {"trust": "bars"}}
+TO_FEWER_CAPS = {"event": "extended", "caps": [2, 4], "before": {"caps": [2, 4, 64]}}
 FROM_TIGHT, FROM_LOOSEST = ({"before": {"tolerance": each}} for each in (1e-9, 0.1))
 
 
@@ -58,6 +59,7 @@ def test_a_lesser_result_is_an_error_also_after_a_further_extension(case):
         (BY_BARS, BY_ESTIMATE, WHY, [TO_ESTIMATE | FROM_BARS, DONE, TO_ESTIMATE, CANCELLED, DONE]),
         (TIGHT, BY_BARS, "", [TO_LOOSER | FROM_TIGHT, DONE]),
         (TIGHT, BY_BARS, "", [DONE, TO_TIGHT, TO_LOOSER, DONE]),
+        (Ladder((2, 4, 64)), Ladder((2, 4)), "", [TO_FEWER_CAPS, {"event": "accepted"}, DONE]),
         (
             Ladder((2, 4)),
             None,
