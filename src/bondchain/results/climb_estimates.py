@@ -8,11 +8,11 @@ estimate has four parts. A cut's *amplitude* is the root of the share of the wei
                                              q is fitted to the three rungs, and is at most 1/2. A value that
                                              has moved nearly as far as the cuts allow gets their worst
     stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
-              threshold, each held against the same gate's (mps/cuts.py)
+              threshold, each held against the same gate's in the coarser rungs (mps/cuts.py)
     weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it;
               or all those that one qubit gets, if that is more: a slow resonance adds them up
     heaviest  the amplitude of the heaviest state that was dropped, and up to eight times that for a distant
-              string, by how small the steps are
+              string, by how small the steps and the bonds are
 
 The last three count within the value's light cone. The estimate is the larger of the last and the sum of the
 others, and then gets what no rung can lower: the floor, and the worst that a saved start state's losses can
@@ -48,7 +48,12 @@ SEEN_SPAN, FAR_EXPONENT = 2, 0.3
 FAR_EXCESS = 2.6  # That power makes an estimate so many times the usual one, after a last leap of 8 steps.
 # All rungs lose the same faint part of such a string again and again, for about so long a turn of the gates.
 REPEATING_ANGLE, MOST_REPEATS = 1.5, 8
+SPARSE_BOND = 64  # That needs a gap in the spectrum, so a wider bond counts so much less often.
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
+# Single cuts scatter. So a stall that a rung with this ratio would not show counts only with this share,
+TELLING_RATIO, DOUBTFUL_SHARE = 256, 0.25
+SAME_CUT = 0.05  # unless two rungs have cut the same to within this share.
+LEAST_POWER, MOST_POWER = 0.25, 0.5  # The cuts along a chain of gates go as such a power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
 # Of the most that single precision can do on one bond. A cat state adds up 0.006 for each of its sites.
@@ -96,18 +101,32 @@ class Cutting(NamedTuple):
     def is_at_cap(self) -> bool:
         return self.share_of_cap > BINDING_SHARE
 
-    def is_far_below(self, finer: "Cutting") -> bool:
-        """Does it differ enough from a later rung, in all that truncates that one?"""
-        has_smaller_bonds = self.widest <= FAR_ENOUGH * finer.cap or not finer.is_at_cap
-        return self.threshold >= LEAST_RATIO * finer.threshold and has_smaller_bonds
+    def is_far_below(self, finer: "Cutting", by_cuts: bool = False) -> bool:
+        """Does it differ enough from a later rung, in all that truncates that one?
 
-    def ratio_to(self, finer: "Cutting") -> float:
-        """That of their thresholds. Where a cap cuts too, the losses say what that amounts to."""
+        If no cap binds it, that may go `by_cuts`, and not by its bonds.
+        """
+        differs = self.widest <= FAR_ENOUGH * finer.cap or not finer.is_at_cap
+        differs |= by_cuts and not self.is_at_cap and self.path >= LEAST_RATIO**LEAST_POWER * finer.path
+        return self.threshold >= LEAST_RATIO * finer.threshold and differs
+
+    def ratio_to(self, finer: "Cutting", power: float = MOST_POWER) -> float:
+        """That of their thresholds. Where a cap cuts too, the losses say what that amounts to.
+
+        They go as this power of a threshold.
+        """
         given = self.threshold / finer.threshold
         if not ((self.is_at_cap or finer.is_at_cap) and finer.path):
             return given
-        seen = max((self.path / finer.path) ** 2, 1.01)
+        seen = max((self.path / finer.path) ** (1 / power), 1.01)
         return min(given, seen) if finer.is_at_cap else seen
+
+    def power_to(self, finer: "Cutting") -> float:
+        """It is below a half, as a lower threshold leaves more states, and so drops more at each gate."""
+        if self.is_at_cap or finer.is_at_cap or not (self.path and finer.path):
+            return MOST_POWER
+        power = math.log(self.path / finer.path, self.threshold / finer.threshold)
+        return min(max(power, LEAST_POWER), MOST_POWER)
 
 
 def _path_up_to(probes: Probes) -> float:
@@ -115,18 +134,18 @@ def _path_up_to(probes: Probes) -> float:
     return max(0.0, float(site_total(probes, "path_amplitude").max() - inherited))
 
 
-def partners_of(rungs: Sequence[Cutting]) -> list[int]:
+def partners_of(rungs: Sequence[Cutting], by_cuts: bool = False) -> list[int]:
     """The places of the rung that the last is compared with, and of that one's partner, as far as any are."""
     places = [len(rungs) - 1]
     for at in reversed(range(places[0])):
-        if len(places) < 3 and rungs[at].is_far_below(rungs[places[-1]]):
+        if len(places) < 3 and rungs[at].is_far_below(rungs[places[-1]], by_cuts):
             places.append(at)
     return places[1:]
 
 
-def can_estimate(rungs: Sequence[Cutting]) -> bool:
+def can_estimate(rungs: Sequence[Cutting], by_cuts: bool = False) -> bool:
     """Of the last rung. If not, only the worst case can meet a tolerance."""
-    partners = partners_of(rungs)
+    partners = partners_of(rungs, by_cuts)
     return (
         len(partners) == 2
         and bool(rungs[-1].threshold)
@@ -152,6 +171,7 @@ class _Shared(NamedTuple):
     stalled: Array  # Along any chain of gates that ends there.
     largest: Array
     heaviest: Array
+    repeats: Array  # How often a distant string may have lost that state.
     turns: Sequence[float] | None  # None if any weak pair may be there.
     repeated_turns: Sequence[float] | None  # None if any weak gate may repeat beneath the cuts of others.
 
@@ -183,12 +203,14 @@ def _lower_by_rule(
 ) -> None:
     """Two rungs have only one change, which is both the `early` and the `late` one, and fits no exponent."""
     layers, cuttings = [reading.probes.layer for reading in late.readings], list(map(Cutting.by_layer, rungs))
-    pairs, (middle, fine) = (cuttings[:2], cuttings[-2:]), cuttings[-2:]
-    ratios = [tuple(first[each].ratio_to(second[each]) for first, second in pairs) for each in layers]
+    middle, fine = cuttings[-2:]
+    ratios = [_ratios([own[each] for own in cuttings]) for each in layers]
     exponents = [FAR_EXPONENT] * len(layers)
     if len(rungs) == 3:
         exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
-    of_points = list(_shared_losses(rungs[-2], rungs[-1], layers))
+    # What a cap cuts can be seen to shrink only from a rung with smaller bonds.
+    is_far_below = [Cutting.of(each).is_far_below(Cutting.of(rungs[-1])) for each in rungs[:-1]]
+    of_points = list(_shared_losses(rungs[::2] if is_far_below == [True, False] else rungs, layers))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -215,8 +237,10 @@ def _lower_by_rule(
             by_term = 2 * (stalled + far_weight) + np.maximum(_weak_turns(seen.turns, largest), repeated)
             shared, worst = (terms.scale * terms.mean(lengths * each) for each in (by_term, 2 * cones.path))
             is_far = terms.largest(terms.last - terms.first > SEEN_SPAN) > 0
-            heaviest = terms.largest(cones.largest(seen.heaviest))
-            heaviest *= np.where(is_far, _repeats(seen.turns), 1)
+            of_near, of_far = (
+                terms.largest(cones.largest(seen.heaviest * each)) for each in (1, seen.repeats)
+            )
+            heaviest = np.where(is_far, of_far, of_near)
 
             factor = SAFETY / (ratio ** np.where(is_far, min(exponents[at], FAR_EXPONENT), exponents[at]) - 1)
             usual_factor = SAFETY * np.where(is_far, FAR_EXCESS, 1) / (ratio**USUAL_EXPONENT - 1)
@@ -225,6 +249,11 @@ def _lower_by_rule(
             parts.likely[at, own] = np.maximum(usual_factor * change, heaviest)
             for found, added in (parts.own, shared), (parts.cautious, np.maximum(shared, worst)):
                 found[at, own] = np.minimum(found[at, own], np.maximum(rest + added, heaviest))
+
+
+def _ratios(rungs: Sequence[Cutting]) -> tuple[float, float]:
+    """Of the first two, and of the last two."""
+    return rungs[0].ratio_to(rungs[1]), rungs[-2].ratio_to(rungs[-1], rungs[0].power_to(rungs[1]))
 
 
 def _probe_changes(comparison: Comparison) -> Array:
@@ -240,40 +269,53 @@ def _exponent(early_change: float, late_change: float, ratios: Sequence[float]) 
     return float(EXPONENTS[expected * late_change <= early_change + 1e-12].max(initial=EXPONENTS[0]))
 
 
-def _shared_losses(middle: Result, fine: Result, points: Sequence[int]) -> Iterator[_Shared]:
+def _shared_losses(rungs: Sequence[Result], points: Sequence[int]) -> Iterator[_Shared]:
     """At each of these layers. Nothing says where gates cut nothing, so a chain may go on anywhere."""
-    checks = [pair for pair in zip(fine.probes, middle.probes, strict=True) if pair[0].cuts and pair[1].cuts]
-    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in pair], float) for pair in checks]
-    layers, (paths, so_far) = [0, *(own.layer for own, _ in checks)], np.zeros((2, len(sums[0][0])))
+    checks = [own for own in zip(*(each.probes for each in rungs), strict=True) if all(p.cuts for p in own)]
+    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in own], float) for own in checks]
+    layers, (paths, so_far) = [0, *(own[-1].layer for own in checks)], np.zeros((2, len(sums[0][0])))
     waiting = deque(points)
-    for (probes, coarser), (first, stop), (before, now) in zip(
+    for check, (first, stop), (before, now) in zip(
         checks, pairwise(layers), pairwise([0 * sums[0], *sums]), strict=True
     ):
-        (own, other), cuts, cutting = now - before, unpack_cuts(probes.cuts), Cutting.of(fine, probes)
-        ratio = max(Cutting.of(middle, coarser).ratio_to(cutting), LEAST_RATIO)
-        stalled = own * (own > ratio**-STALLED_EXPONENT * other)
+        probes, cuttings = check[-1], list(map(Cutting.of, rungs, check))
+        own, cuts, cutting = now[-1] - before[-1], unpack_cuts(probes.cuts), cuttings[-1]
+        stalled = own * _stalled_shares(now - before, cuttings)
         by_threshold = math.sqrt(cutting.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
         heaviest = np.maximum(cuts["heaviest_at_cap"], by_threshold)
         turns = None if site_total(probes, "inherited_amplitude").any() else probes.turns
+        repeats = _repeats(turns, cuts["widest"])
         # Without the gates' angles, only cuts that have their sums to themselves show all that has stalled.
         repeated = probes.repeated_turns or probes.turns or (() if stop - first <= PERIOD else None)
         for layer in range(first, min(stop, first + PERIOD)):
             while waiting and waiting[0] == layer and stop - first <= PERIOD:  # Or layers share their sums.
                 waiting.popleft()
-                yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns, repeated)
+                yield _Shared(paths, so_far, np.minimum(so_far, heaviest), repeats, turns, repeated)
             paths = spread(paths, 1) + stalled[:, layer % PERIOD]
             so_far = np.maximum(so_far, own[:, layer % PERIOD])
         so_far = cuts["largest"].astype(float)
         while waiting and waiting[0] <= stop:
             waiting.popleft()
-            yield _Shared(paths, so_far, np.minimum(so_far, heaviest), turns, repeated)
+            yield _Shared(paths, so_far, np.minimum(so_far, heaviest), repeats, turns, repeated)
 
 
-def _repeats(by_octave: Sequence[float] | None) -> float:
+def _stalled_shares(cuts: Array, rungs: Sequence[Cutting]) -> Array:
+    """How much of each cut counts as stalled. The cuts are [rung, bond, layer]."""
+    own, other, ratio = cuts[-1], cuts[-2], max(rungs[-2].ratio_to(rungs[-1]), LEAST_RATIO)
+    shares = 1.0 * (own > ratio**-STALLED_EXPONENT * other)
+    if len(rungs) == 3 and ratio < TELLING_RATIO:
+        early_ratio = max(rungs[0].ratio_to(rungs[1]), LEAST_RATIO)
+        way = math.log(TELLING_RATIO / ratio, early_ratio)  # From the second rung towards the first.
+        is_confirmed = own > TELLING_RATIO**-STALLED_EXPONENT * other ** (1 - way) * cuts[0] ** way
+        shares *= np.where(is_confirmed | (abs(own - other) < SAME_CUT * own), 1, DOUBTFUL_SHARE)
+    return np.asarray(shares)
+
+
+def _repeats(by_octave: Sequence[float] | None, widest: Array) -> Array:
     """How many of the weakest gates make that turn."""
-    if by_octave is None:
-        return MOST_REPEATS
-    return min(REPEATING_ANGLE * 2.0 ** int(np.flatnonzero(by_octave).max(initial=0)), MOST_REPEATS)
+    weakest = math.inf if by_octave is None else int(np.flatnonzero(by_octave).max(initial=0))
+    most = min(REPEATING_ANGLE * 2.0**weakest, MOST_REPEATS)
+    return np.asarray(np.maximum(most * SPARSE_BOND / np.maximum(widest, SPARSE_BOND), 1))
 
 
 def _weak_turns(by_octave: Sequence[float] | None, largest_cuts: Array) -> Array:

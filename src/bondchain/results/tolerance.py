@@ -9,7 +9,7 @@ So a default climb can be cut short at any time, and then has the very result of
 
 Most of the time goes into the last rung. Errors go as the root of the threshold, so each rung forecasts the
 one that will do, and the next leaps towards that. A rung's cap is a generous guess at its bonds, and so binds
-only at the limit or at half of it. journal/readout/climb.md has the measurements.
+only at the limit, or at half or three quarters of it. journal/readout/climb.md has the measurements.
 """
 
 import math
@@ -24,7 +24,7 @@ from bondchain.mps.gate import MOST_DRIFT, THRESHOLD_BOND, Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import MOST_BOND, Array
 from bondchain.readout.point import Point
-from bondchain.readout.request import Request, cut_name
+from bondchain.readout.request import Request, cut_name, series_layers
 from bondchain.results.assembly import assemble
 from bondchain.results.climb_estimates import (
     MOST_RATIO,
@@ -33,10 +33,11 @@ from bondchain.results.climb_estimates import (
     partners_of,
     parts_of_estimates,
 )
-from bondchain.results.error_bars import with_error_bars
+from bondchain.results.error_bars import with_error_bars, with_errors_of
 from bondchain.results.evidence import FAR_ENOUGH, Terms, floor_at_any_cap
 from bondchain.results.fields import Trust
 from bondchain.results.ladder import (
+    FIRST_CAP,
     LAST_STEP,
     MOST_RUNGS,
     NO_DRIFT,
@@ -59,17 +60,21 @@ DRIFT_SHARE = 0.2  # Of the tolerance: the most that single precision may add to
 CHEAP_S = 1.0  # Until all rungs have taken so long, what they may share counts with its worst.
 # In steps. A leap for the estimates is short enough to be compared across, and a gap long enough.
 SHORTEST_LEAP, GAP, LEAP, LAST_LEAP, LONG_LEAP = 2, 4, 6, 9, 12
+MANY_POINTS = 64  # With so many and tiny bonds, a finer rung takes hardly longer, so all leaps are long.
 ERROR_EXPONENTS: Mapping[Trust, float] = {"estimate": 0.47, "bars": 0.45}  # Of the threshold.
 MOST_GROWTH = 1 / 3  # Bonds grow at most as this power of the threshold.
 TIME_EXPONENT = 0.7  # And the time at most as this one.
 SPARE_BOND = 1.25  # A cap is so many times the most that its bonds should reach.
 SPENT_SHARE = 0.9  # Once the limit makes this share of the cuts, a lower threshold gains little,
 WHOLE_SHARE = 0.999  # and with this one nothing, even at the early points of a series.
+STALLED_SHARE = 0.9  # Nor does it, if the last rung at the limit has left this share of the estimate.
+FAR_OFF = 0.25  # An error of this share of a value's coefficients.
 # A point will probably miss once the cuts along a chain of gates add up to so many tolerances.
 PATH_PER_TOLERANCE: Mapping[Trust, float] = {"estimate": 10, "bars": 0.25}
 HOPELESS_SHARE = 0.95  # Of the tolerance. If no rung can lower so much of an error, none is tried for it.
 COST_EXPONENT = 2.5  # A rung's time grows about as this power of its bonds.
 LEAST_CUTOFF = 1e-30  # No lower one is advised: that is the weight of rounding.
+KEPT_VALUES = 2**16  # A search keeps the errors of a rung that has no more, over all its points.
 LONGEST_NAME = 80  # Of an observable, in a status.
 
 PointsByRung = Mapping[int, Sequence[Point]]
@@ -102,6 +107,10 @@ def judge(results: Sequence[Result]) -> Judged:
         partners = [len(results) - 1]
     has_three = can_estimate(cuttings)
     parts = parts_of_estimates([*(results[at] for at in partners[::-1] if has_three), last])
+    # Near the limit, the only rung with much smaller bonds may be too coarse to tell what a nearer one can.
+    if has_three and (nearer := partners_of(cuttings, True)) != partners and can_estimate(cuttings, True):
+        others = parts_of_estimates([*(results[at] for at in nearer[::-1]), last])
+        parts = min(parts, others, key=lambda each: each.own.max(initial=0))
     is_cheap = sum(each.work_s for each in cuttings) < CHEAP_S
     own = (
         parts.cautious
@@ -158,7 +167,9 @@ class RungSearch:
         self._header, self._truncation, self._request = header, truncation, request
         sums = Terms(replace(request, correlations=()), header).parts()
         self._scale = max(float(part.scale.max(initial=bool(request.correlations))) for part in sums)
+        self._has_many_points = len(series_layers(request, header)) >= MANY_POINTS
         self._ended: dict[tuple[int, ...], _EndedRung] = {}  # By the rungs up to it.
+        self._judged: dict[tuple[int, ...], Judged] = {}  # Likewise, if they are small.
 
     def climb(self, points: PointsByRung) -> Climb:
         """`points` has, for each rung that was begun, those that it has read so far, in order."""
@@ -180,7 +191,7 @@ class RungSearch:
             if last.misses[self._ladder.trust].error < self._tolerance:
                 return replace(climb, tolerance_met=True)
             stage: Trust = "bars" if climb.estimate_met_by else "estimate"
-            if saved.lacks_memory or self._is_at_its_end(last, stage):
+            if saved.lacks_memory or self._is_at_its_end(last, stage) or self._has_stalled(ended, stage):
                 climb = self._with_outlook(climb, ended)
                 return replace(climb, tolerance_met=False, lacked_memory=saved.lacks_memory)
             member = next(given, 0) or self._next_rung(ended, stage)
@@ -204,7 +215,14 @@ class RungSearch:
             judged, cutting = judge(results), Cutting.of(results[-1])
             rung, by_cap = rung_of(members[-1], judged, results), self._misses_by_cap(results[-1])
             self._ended[members] = _EndedRung(rung, cutting, *judged[2:5], by_cap)
+            if len(judged.by_point) * Terms(self._request, self._header).value_count <= KEPT_VALUES:
+                self._judged[members] = judged._replace(result=replace(judged.result, probes=[]))
         return self._ended[members]
+
+    def recall(self, members: Sequence[int], last: Result) -> Judged | None:
+        """What `judge` would say of these rungs' results, if that is known."""
+        known = self._judged.get(tuple(members))
+        return known and known._replace(result=with_errors_of(known.result, last))
 
     def _misses_by_cap(self, result: Result) -> bool:
         """A cap that binds only after the first point that misses is not why that one does."""
@@ -236,6 +254,14 @@ class RungSearch:
             cutting.share_of_cap > SPENT_SHARE and last.misses_by_cap and self._is_beyond_limit(last, stage)
         )
 
+    def _has_stalled(self, ended: Sequence[_EndedRung], stage: Trust) -> bool:
+        """The limit has bound two rungs, and the lower threshold has gained next to nothing."""
+        if stage == "bars" or len(ended) < 2 or not ended[-1].misses_by_cap:
+            return False
+        before, now = (each.misses[stage].error for each in ended[-2:])
+        are_at_limit = all(each.cutting.is_at_cap and each.cutting.cap >= self._limit for each in ended[-2:])
+        return are_at_limit and STALLED_SHARE * before < now < self._scale
+
     def _is_beyond_limit(self, last: _EndedRung, stage: Trust) -> bool:
         """What the limit cuts seems to miss the tolerance by itself."""
         miss, share = last.misses[stage], last.cutting.share_of_cap
@@ -257,19 +283,27 @@ class RungSearch:
         if (footing := Footing.of(last.rung.member)) is None:
             return min(2 * last.rung.max_bond, limit)
         leap, may_do = self._leap(ended, stage)
-        # A rung at the limit is dear, and needs a partner at half of it. So only the last should go there,
+        # A rung at the limit is dear, and needs a partner well below it. So only the last should go there,
         # unless rungs are so tiny that their number counts for more than their bonds.
-        if not may_do and footing.cap <= limit // 2 and last.cutting.work_s > CHEAP_S / 100:
-            if last.misses_by_cap and footing.cap == limit // 2:
+        held = self._cap_of_partner(ended)
+        if not may_do and footing.cap <= held and last.cutting.work_s > CHEAP_S / 100:
+            if last.misses_by_cap and footing.cap == held:
                 leap = LEAP
             else:
-                limit //= 2
+                limit = held
         step = min(footing.step + leap, LAST_STEP)
         growth = 2 ** (MOST_GROWTH * leap) * SPARE_BOND * (2 if last.cutting.is_at_cap else 1)
         cap = max(footing.cap, rounded_cap(last.cutting.widest * growth))
         if step == LAST_STEP or len(ended) + 1 >= MOST_RUNGS:
             step, cap, limit = LAST_STEP, self._limit, self._limit
         return Footing(step, NO_DRIFT if stage == "bars" else self._drift_halvings, min(cap, limit)).number
+
+    def _cap_of_partner(self, ended: Sequence[_EndedRung]) -> int:
+        """A wider one tells more. But while values are far off, the limit will probably not do anyway."""
+        last, half = ended[-1], self._limit // 2
+        is_near = can_estimate([each.cutting for each in ended]) and last.likely.own < FAR_OFF * self._scale
+        is_worth_it = last.cutting.cap > half or (is_near and not last.cutting.is_at_cap)
+        return int(FAR_ENOUGH * self._limit) if is_worth_it else half
 
     def _leap(self, ended: Sequence[_EndedRung], stage: Trust) -> tuple[int, bool]:
         """In steps, and whether that may do. If not, it ends far enough below the last to be its partner."""
@@ -289,7 +323,8 @@ class RungSearch:
         if last.cutting.is_at_cap and last.cutting.cap >= self._limit // 2:
             leap = max(leap, LEAP)  # Any further rung costs about the same.
         elif not can_estimate(cuttings):
-            leap = GAP
+            is_mostly_reading = self._has_many_points and last.cutting.widest <= FIRST_CAP
+            leap = max(GAP, min(LAST_LEAP, needed - GAP)) if is_mostly_reading else GAP
         elif cuttings[-2].threshold / last.cutting.threshold * 2**leap > MOST_RATIO:
             leap = max(leap, GAP)  # Or the next would be compared with too coarse a rung.
         # While rungs are cheap they aim at the worst case, which needs no comparison across the leap.

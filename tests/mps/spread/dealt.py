@@ -2,20 +2,20 @@
 
 import math
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from unittest.mock import patch
 
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.mps.spread import plan
+from bondchain.mps.spread import components, plan, sheaves
 from bondchain.mps.spread.bundles import Gathering, cut
 from bondchain.mps.spread.components import FIRST_SHARED, GatePart, Merging
 from bondchain.mps.spread.header import spread_out
 from bondchain.mps.spread.orders import PartAction
 from bondchain.mps.spread.part import Part
-from bondchain.mps.spread.plan import Chosen, Finished, Setback, plan_gate
+from bondchain.mps.spread.plan import Finished, Setback, plan_gate
 from bondchain.mps.spread.timing import Hand
 from tests.mps.oracles import program_of
 
@@ -53,8 +53,18 @@ def deal_at_random(rng, attempt, components, _catalogues, hands, *_):
     for some in together.values():
         numbers = rng.integers(4, size=len(some))
         waves = [[own for own, n in zip(some, numbers, strict=True) if n == wave] for wave in range(3)]
-        groups.append([GatePart(attempt, some, any_node(), waves=list(filter(None, waves)))])
+        in_waves = GatePart(attempt, some, any_node(), waves=list(filter(None, waves)))
+        in_pieces = GatePart(attempt, some, in_waves.node, first_shared=PartAction.MERGE)
+        groups.append([in_pieces if numbers[0] == 3 else in_waves])
     return [part for index in rng.permutation(len(groups)) for part in groups[index]]
+
+
+@contextmanager
+def small_steps(early_share=0.9):
+    """Small gates get many pieces and sheaves. With a share above 1, some early sheaves are void."""
+    narrow = {"LEAST_WIDTH": 32, "WIDTH_PER_THREAD": 0, "EARLY_SHARE": early_share, "EARLY_WEIGHT": 0}
+    with patch.multiple(sheaves, **narrow), patch.object(components, "COLUMNS_PER_GROWTH", 64):
+        yield
 
 
 def hands_of(count, link_bytes_per_s=math.inf):
@@ -71,7 +81,7 @@ class Group:
     def __init__(self, node_count, rng=None):
         self.hands, self.rng = hands_of(node_count), rng
         self.held = {}  # The entries of each bundle, by its holder and its name.
-        self.deals = []
+        self.deals, self.directions = [], []
         self.seen = Counter()  # Of parts that were told to write: their tally, precision and slicing.
 
     def spread(self, site):
@@ -118,7 +128,11 @@ class Group:
                 assert named == {key: entries.nbytes for key, entries in written.items()}
                 self.held |= written
                 return outcome
-            for choice in outcome.choices if isinstance(outcome, Chosen) else ():
+            choices, allotments = outcome or ([], [])
+            self.directions += [outcome] * bool(outcome)
+            for own in allotments:
+                events.append((parts[own.name], partial(parts[own.name].take_allotment, over_the_wire(own))))
+            for choice in choices:
                 other = parts[choice.name]
                 self.seen[choice.tally, other.order.terms.is_single, other.order.terms.slice_count > 1] += 1
                 events.append((other, partial(other.take_choice, over_the_wire(choice))))

@@ -5,25 +5,27 @@
  * the next. Its old sites need only the blocks that reach them, and it writes *bundles* in place of new sites.
  *
  * One large component can go to several machines, each with a *slice* of its products. They exchange rows of its
- * matrix and of its Gram matrix. Each then reduces the whole, and finds its own strips of the vectors.
+ * matrix and of its Gram matrix. Each then reduces the whole, and finds some sheaves of the vectors (sheaves.c).
  * Components that are made of the same products, as the two of Z2 are, can be merged together in the same way.
  *
  *     action          given                                  numbers
- *     MERGE           a piece: see `merge_piece`             receives its rows, of one component after another
- *     TAKE_MERGED     a flag for each row of the matrix      has those rows
- *     SQUARE          a flag for each of the Gram matrix     receives those rows, from the diagonal on
+ *     MERGE           a piece: see `merge_piece`             receives it, for one component after another
+ *     TAKE_MERGED     a flag for each row, and each column   has those entries of the matrix
+ *     SQUARE          a flag for each row of the Gram matrix receives those rows, from the diagonal on
  *     TAKE_SQUARED    the same                               has them
  *     WEIGH_WAVE      a flag for each component
  *     WEIGH                                                  receives a `Weighing` for each component, and the images
- *     FIND            a `Choice`                             receives the slice's vectors, unless it is empty
- *     WRITE           the same                               receives the tallies, if it asks for any
- *     TAKE_VECTORS    the index of a slice                   has that one's vectors
- *     CHECK                                                  receives the tallies
+ *     FIND            a `Sheaf`                              receives its vectors
+ *     TAKE_VECTORS    the same                               has them
+ *     WRITE           a `Choice`                             receives the tallies, if it asks for any
+ *     CHOOSE          the same
+ *     WRITE_SHEAF     a `Sheaf`                              has its vectors
+ *     CHECK           a `Checker`                            receives the tallies
  *
- * Actions come in this order. Only slices take SQUARE, FIND and what belongs to those, and they have no waves.
+ * Actions come in this order, up to WEIGH. Only slices take SQUARE, and they have no waves. In place of WRITE they
+ * take CHOOSE, any FIND and WRITE_SHEAF, then TAKE_VECTORS for all sheaves if they check, and last CHECK.
  * The first five can be repeated or left out, and the later ones do the rest of their work. WEIGH_WAVE and MERGE
- * read only what reaches their own components or rows, so other blocks need not have come. The last two actions
- * need the vectors of all slices. */
+ * read only what reaches their own components or piece, so other blocks need not have come. */
 
 typedef struct {
     double count, is_by_gram, weight, rest;
@@ -39,10 +41,10 @@ typedef struct {
     GatePart handle;
     Gate gate;
     Plan all; /* Of all components that its blocks reach. */
-    Slice slice;
-    Split whole; /* A slice's component with all its kept vectors, once its own split has only some. */
+    Size slice_count; /* 0 unless it is a slice. */
+    Size found_count; /* Of a slice's real eigenvectors, which begin its gap. */
     Work gap;
-    bool is_sound, is_set_out, is_open;
+    bool is_sound, is_set_out, is_open, is_weighed, is_chosen, is_checking;
     Errand errand;
     Route result;
 } PartUnderWay;
@@ -56,52 +58,81 @@ INLINE Size weighing_bytes(const Gate *g, const Component *c) {
 typedef struct {
     Matrix m;
     bool is_upper, is_taken;
-    Size *offsets; /* Of each row among the numbers, and of their end. */
+    Size *offsets;          /* Of each row among the numbers, and of their end. */
+    Size *edges, run_count; /* Where each run of their columns starts and stops. */
     Real *numbers;
 } Exchange;
 
 static void exchange_some_rows(Work work, void *input, Size start, Size stop) {
     const Exchange *x = input;
     for (Size i = start; i < stop; i++) {
-        Size length = (x->offsets[i + 1] - x->offsets[i]) / 2;
-        Row own = at(x->m, i, x->is_upper * i), sent = {x->numbers + x->offsets[i]};
-        sent.im = sent.re + length;
-        x->is_taken ? scale_into(length, own, 1, sent) : scale_into(length, sent, 1, own);
+        Row sent = {x->numbers + x->offsets[i], x->numbers + (x->offsets[i] + x->offsets[i + 1]) / 2};
+        for (Size k = 0; k < x->run_count && x->offsets[i] < x->offsets[i + 1]; k++) {
+            Size first = x->is_upper ? i : x->edges[2 * k], length = x->edges[2 * k + 1] - first;
+            Row own = at(x->m, i, first);
+            x->is_taken ? scale_into(length, own, 1, sent) : scale_into(length, sent, 1, own);
+            sent = from(sent, length);
+        }
     }
 }
 
 static Route exchange_rows(Work work, Errand e, Matrix m) {
-    Exchange x = {m, e.action >= SQUARE, e.action != SQUARE, (Size *)take_doubles(&work, m.rows + 1), e.numbers};
-    x.offsets[0] = 0;
-    for (Size i = 0; i < m.rows; i++)
-        x.offsets[i + 1] = x.offsets[i] + (((char *)e.given)[i] ? 2 * (m.columns - x.is_upper * i) : 0);
+    Exchange x = {m, e.action >= SQUARE, e.action != SQUARE, (Size *)take_doubles(&work, m.rows + 1), .numbers = e.numbers};
+    const char *flags = e.given;
+    Size width = 0, edge_count = 0;
+    x.edges = (Size *)take_doubles(&work, m.columns + 2);
+    for (Size j = 0; j <= m.columns; j++) {
+        bool is_wanted = j < m.columns && (x.is_upper || flags[m.rows + j]);
+        if (is_wanted != edge_count % 2) x.edges[edge_count++] = j;
+        width += is_wanted;
+    }
+    x.run_count = edge_count / 2, x.offsets[0] = 0;
+    for (Size i = 0; i < m.rows; i++) x.offsets[i + 1] = x.offsets[i] + (flags[i] ? 2 * (width - x.is_upper * i) : 0);
     if (x.offsets[m.rows] * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
-    return share_range(work, m.rows, 1, m.columns, exchange_some_rows, &x), SUCCESS;
+    return share_range(work, m.rows, 1, width, exchange_some_rows, &x), SUCCESS;
 }
 
-/* A piece is, for each left sector, where its states start and stop. Those are whole tiles. Then come the first
- * strips of the components whose rows are wanted. */
+/* Where the piece starts and stops in this strip. */
+INLINE const int32_t *piece_of_strip(const Gate *g, Size j) {
+    Size row_count = g->plan.row_strip_count;
+    return g->merged_states + (j < row_count ? j / 2 * 2 : row_count + 2 * ((j - row_count) % g->plan.right->right_count));
+}
+
+static bool has_whole_tiles(const Gate *g) {
+    for (Size j = 0; j < g->plan.strip_count; j++) {
+        const int32_t *piece = piece_of_strip(g, j);
+        Size size = g->plan.strips[j].size, tile = j < g->plan.row_strip_count ? MERGE_ROWS : MERGE_COLUMNS;
+        if (piece[0] < 0 || piece[0] > piece[1] || piece[1] > size) return false;
+        if (piece[0] < piece[1] && (piece[0] % tile || (piece[1] % tile && piece[1] < size))) return false;
+    }
+    return true;
+}
+
+/* A piece is, for each left and then each right sector, where its states start and stop. Then come the first
+ * strips of the components whose entries are wanted. If none does, the part's own matrices get them. */
 static Route merge_piece(Work work, const PartUnderWay *p, Errand e) {
     Gate g = p->gate;
-    g.plan = p->all, g.merged_states = e.given;
+    Size length = e.given_bytes / sizeof(int32_t), real_count = 0;
+    g.merged_states = e.given;
+    if (length < g.plan.strip_count || !has_whole_tiles(&g)) return MISFIT;
+    if (length == g.plan.strip_count) return merge(work, &g, 0, g.plan.count), SUCCESS;
+    g.plan = p->all;
     g.parts = (Part *)take_doubles(&work, g.plan.count * sizeof(Part) / sizeof(double));
     for (Size k = 0; k < g.plan.count; k++) g.parts[k].is_passed_over = true;
-    Size length = e.given_bytes / sizeof(int32_t), real_count = 0;
-    for (Size i = g.plan.row_strip_count; i < length; i++) {
-        Size first = g.merged_states[i], rows = 0;
+    for (Size i = g.plan.strip_count; i < length; i++) {
+        Size first = g.merged_states[i], sides[2] = {0};
         Component *c = first >= 0 && first < g.plan.strip_count ? g.plan.strips[first].component : NULL;
         if (!c || !part_of(&g, c)->is_passed_over) return MISFIT;
-        for (Size j = 0; j < g.plan.row_strip_count; j++) {
-            Strip *strip = g.plan.strips + j;
-            Size top = g.merged_states[j / 2 * 2], stop = g.merged_states[j / 2 * 2 + 1];
-            if (top < 0 || top > stop || stop > strip->size || (stop % MERGE_ROWS && stop < strip->size)) return MISFIT;
-            if (strip->component == c) strip->start = rows - top, rows += stop - top;
+        for (Size j = 0; j < g.plan.strip_count; j++) {
+            const int32_t *piece = piece_of_strip(&g, j);
+            Size *side = sides + (j >= g.plan.row_strip_count);
+            if (g.plan.strips[j].component == c) g.plan.strips[j].start = *side - piece[0], *side += piece[1] - piece[0];
         }
-        Row row = {(Real *)e.numbers + real_count, (Real *)e.numbers + real_count + c->columns};
-        *part_of(&g, c) = (Part){{.matrix = {row, rows, c->columns, 2 * c->columns, 1, 1}}};
-        real_count += 2 * rows * c->columns;
+        Row row = {(Real *)e.numbers + real_count, (Real *)e.numbers + real_count + sides[1]};
+        *part_of(&g, c) = (Part){{.matrix = {row, sides[0], sides[1], 2 * sides[1], 1, 1}}};
+        real_count += 2 * sides[0] * sides[1];
     }
-    if (length <= g.plan.row_strip_count || real_count * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
+    if (real_count * (Size)sizeof(Real) != e.number_bytes) return MISFIT;
     return merge(work, &g, 0, g.plan.count), SUCCESS;
 }
 
@@ -148,7 +179,7 @@ static bool take_choice(Gate *g, Errand e) {
     if (choice->tally < NO_TALLY || choice->tally > (g->settings.compensates ? KEPT_WEIGHTS : LOST_WEIGHTS)) return false;
     g->kept_weight = choice->kept_weight, g->tally = choice->tally;
     for (Size k = 0; k < g->plan.count; k++) {
-        if (choice->kept[k] < 0 || choice->kept[k] > g->parts[k].split.count) return false;
+        if (choice->kept[k] < g->parts[k].split.early_count || choice->kept[k] > g->parts[k].split.count) return false;
         g->plan.components[k].kept = choice->kept[k];
     }
     return true;
@@ -171,84 +202,7 @@ static Route write_part(Work gap, Gate *g, Errand e) {
     return give_tallies(g, e.numbers), found;
 }
 
-/* ---- The second stage of a slice ---- */
-
-INLINE Size own_count(Slice s) {
-    Size rounds = s.kept / (s.count * STRIP_COLUMNS), rest = s.kept - whole_column(s, rounds * STRIP_COLUMNS);
-    return rounds * STRIP_COLUMNS + MAX(0, MIN(rest, STRIP_COLUMNS));
-}
-
-/* From here on, the component keeps only the slice's states. Its weights and vectors begin the gap. */
-static Route find_slice(PartUnderWay *p, Errand e) {
-    Gate *g = &p->gate;
-    Component *c = g->plan.components;
-    Split *s = &g->parts->split;
-    if (!take_choice(g, e)) return MISFIT;
-    p->slice.kept = c->kept, p->whole = *s, s->slice = p->slice, c->kept = own_count(p->slice);
-    if (!c->kept || (e.number_bytes && e.number_bytes != c->columns * c->kept * (Size)sizeof(Complex))) return MISFIT;
-    Work work = p->gap;
-    s->weights = take_doubles(&work, c->kept);
-    for (Size j = 0; j < c->kept; j++) s->weights[j] = p->whole.weights[whole_column(p->slice, j)];
-    g->parts->passing = work;
-    if (!find_vectors(&work, s, g->out.route, c->kept)) return NO_ROUTE_PASSED;
-    if (e.number_bytes) copy(work, view(e.numbers, 0, c->columns, c->kept, c->kept), 1, s->vectors);
-    return SUCCESS;
-}
-
-static Route write_slice(Gate *g, Errand e) {
-    Component *c = g->plan.components;
-    Part *part = g->parts;
-    if (!has_room_for_tallies(g, e)) return MISFIT;
-    memset(part->tallies, 0, 8 * c->rows);
-    if (!find_left(g, c, part)) return NO_ROUTE_PASSED;
-    Size sector_count = measure_sites(&g->plan, &g->out.left, &g->out.right);
-    if (!make_site(g, false, sector_count) || !make_site(g, true, sector_count)) return OUT_OF_MEMORY;
-    write_left(part->passing, g, c, &part->split), write_right(part->passing, g, c, &part->split);
-    return give_tallies(g, e.numbers), SUCCESS;
-}
-
-/* All the vectors take the place of the slice's own. Returns the rest of the gap. */
-static Work take_all_vectors(PartUnderWay *p) {
-    Work work = p->gap;
-    p->whole.vectors = take_matrix(&work, p->whole.matrix.columns, p->slice.kept);
-    return work;
-}
-
-static Route take_vectors(PartUnderWay *p, Errand e) {
-    if (e.given_bytes != sizeof(Size)) return MISFIT;
-    Slice other = {*(const Size *)e.given, p->slice.count, p->slice.kept};
-    if (other.index < 0 || other.index >= other.count) return MISFIT;
-    Size n = p->whole.matrix.columns, count = own_count(other);
-    if (e.number_bytes != n * count * (Size)sizeof(Complex)) return MISFIT;
-    Work work = take_all_vectors(p);
-    for (Size j = 0; j < count; j += STRIP_COLUMNS) {
-        Size width = MIN(STRIP_COLUMNS, count - j);
-        copy(work, block(p->whole.vectors, 0, whole_column(other, j), n, width), 1, view(e.numbers, j, n, width, count));
-    }
-    return SUCCESS;
-}
-
-/* The first slice runs the whole gate's probe. No row's residual can be found from only some of the vectors, so
- * if that is wanted, each slice that keeps any tallies its share of the rows. */
-static Route check_slices(PartUnderWay *p, Errand e) {
-    Gate *g = &p->gate;
-    const Component *c = g->plan.components;
-    Slice slice = p->slice;
-    if (!has_room_for_tallies(g, e)) return MISFIT;
-    Work work = take_all_vectors(p);
-    if (slice.index == 0 && !passes_probe(work, &p->whole)) return NO_ROUTE_PASSED;
-    Size slice_count = MIN(slice.count, DIVIDE_UP(slice.kept, STRIP_COLUMNS));
-    Size tile_count = DIVIDE_UP(c->rows, RESIDUAL_ROWS);
-    Size top = tile_count * slice.index / slice_count * RESIDUAL_ROWS;
-    Size bottom = MIN(c->rows, tile_count * (slice.index + 1) / slice_count * RESIDUAL_ROWS);
-    if (has_residual(g, c, slice.kept) && top < bottom) {
-        Matrix rows = block(p->whole.matrix, top, 0, bottom - top, c->columns);
-        Matrix left = take_matrix(&work, rows.rows, slice.kept);
-        multiply(work, left, SET, rows, conjugated(p->whole.vectors));
-        tally_residual(work, (Residual){rows, left, p->whole.vectors, g->parts->tallies + top});
-    }
-    return give_tallies(g, e.numbers), SUCCESS;
-}
+#include "sheaves.c"
 
 /* ---- Calls ---- */
 
@@ -257,16 +211,14 @@ static bool is_in_order(const PartUnderWay *p, Action last, Errand e) {
     const Component *c = p->gate.plan.components;
     bool is_in_pieces = p->gate.is_merged_in_pieces;
     if (!p->is_sound) return false;
+    if (p->is_weighed) return may_follow_weighing(p, e.action);
     if (e.action == WEIGH_WAVE)
-        return !p->slice.count && !p->is_open && !is_in_pieces && e.given_bytes == p->gate.plan.count;
-    if (e.action == MERGE) return p->gate.plan.count == 1 && !p->is_open && !p->gate.has_waves;
-    if (e.action == TAKE_MERGED) return is_in_pieces && !p->is_open && e.given_bytes == c->rows;
-    if (e.action != WEIGH && e.action != WRITE && !p->slice.count) return false;
-    if (e.action < WEIGH && e.given_bytes != c->columns) return false;
-    if (!p->is_open) return e.action == SQUARE || e.action == WEIGH;
-    if (e.action == last) return e.action < WEIGH || e.action == TAKE_VECTORS;
-    if (e.action == SQUARE || e.action == WEIGH) return last < e.action;
-    return e.action == last + 1 || (!p->slice.count && last == WEIGH && e.action == WRITE);
+        return !p->slice_count && !p->is_open && !is_in_pieces && e.given_bytes == p->gate.plan.count;
+    if (e.action == MERGE) return !p->is_open && !p->gate.has_waves;
+    if (e.action == TAKE_MERGED) return is_in_pieces && p->gate.plan.count == 1 && !p->is_open && e.given_bytes == c->rows + c->columns;
+    if (e.action >= WEIGH) return e.action == WEIGH;
+    if (!p->slice_count || e.given_bytes != c->columns) return false;
+    return p->is_open ? last <= e.action : e.action == SQUARE;
 }
 
 static Route take_action(PartUnderWay *p, Errand e) {
@@ -280,11 +232,13 @@ static Route take_action(PartUnderWay *p, Errand e) {
     if (e.action == SQUARE) square_rows(p->gap, g, e.given);
     switch (e.action) {
     case MERGE: return merge_piece(p->gap, p, e);
-    case WEIGH: return weigh_part(p->gap, g, e);
-    case FIND: return find_slice(p, e);
-    case WRITE: return p->slice.count ? write_slice(g, e) : write_part(p->gap, g, e);
-    case TAKE_VECTORS: return take_vectors(p, e);
-    case CHECK: return check_slices(p, e);
+    case WEIGH: return p->is_weighed = true, weigh_part(p->gap, g, e);
+    case FIND: return find_sheaf(p, e);
+    case WRITE: return p->is_chosen = true, write_part(p->gap, g, e);
+    case CHOOSE: return p->is_chosen = true, choose_for_slice(g, e);
+    case WRITE_SHEAF: return write_sheaf(p, e);
+    case TAKE_VECTORS: return p->slice_count ? take_vectors(p, e) : take_early_vectors(p, e);
+    case CHECK: return check_sheaves(p, e);
     default: return exchange_rows(p->gap, e, e.action < SQUARE ? g->parts->split.matrix : g->parts->split.gram);
     }
 }
@@ -295,7 +249,7 @@ static void errand_task(Work work, void *input, Size unused) {
     p->result = take_action(p, p->errand);
 }
 
-/* Once an errand has failed on its way, so do all later ones. */
+/* Once an errand has failed on its way, so do all later ones. But vectors that cannot be found may not be kept. */
 static Outcome run_errand(GatePart *handle, Errand e) {
     PartUnderWay *p = (PartUnderWay *)handle;
     Gate *g = &p->gate;
@@ -309,6 +263,7 @@ static Outcome run_errand(GatePart *handle, Errand e) {
     handle->scratch = swap_scratch((Scratch){0});
     end_work(), swap_scratch(of_thread);
     if ((p->result = route < NO_ROUTE_PASSED ? SUCCESS : route) == SUCCESS) return g->out;
+    if (route == NO_ROUTE_PASSED && e.action == FIND) p->result = SUCCESS;
     return free_data(g->out.left.data), free_data(g->out.right.data), (Outcome){route};
 }
 
@@ -323,12 +278,6 @@ static bool narrow_plan(Plan *plan, const Terms *t) {
     return plan->count == t->component_count;
 }
 
-/* A smaller component's products are rounded in another way if they are narrow (product.c). */
-INLINE bool can_be_sliced(const Plan *plan, Route route) {
-    const Component *c = plan->components;
-    return plan->count == 1 && route == BY_GRAM && c->columns > DIRECT_UNTIL && !is_wide(c->rows, c->columns);
-}
-
 /* This only plans. Returns NULL if memory ran out. If the terms do not fit the sites, every errand fails. */
 GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const Terms *t) {
     PartUnderWay *p = calloc(1, sizeof *p);
@@ -340,13 +289,13 @@ GatePart *begin_gate_part(Tensor left, Tensor right, const void *matrix, const T
     if (!make_plan(&g->plan, left.table, right.table, matrix)) return free(p), NULL;
     if (!make_plan(&p->all, left.table, right.table, matrix)) return free(g->plan.strips), free(p), NULL;
     g->plan.makes_bundles = true;
-    if (t->slice_count > 1) p->slice = (Slice){t->slice, t->slice_count};
-    p->is_sound = narrow_plan(&g->plan, t) && (!p->slice.count || can_be_sliced(&g->plan, t->route));
+    if (t->slice_count > 1) p->slice_count = t->slice_count;
+    p->is_sound = narrow_plan(&g->plan, t) && (!p->slice_count || (g->plan.count == 1 && has_sheaves(g->plan.components, t->route)));
     p->is_sound &= t->probed_count == g->plan.row_strip_count + g->plan.strip_count;
     p->is_sound &= left.is_single == IS_SINGLE && right.is_single == IS_SINGLE;
     count_and_order(g);
     Demand demand = demand_of(g, t->route);
-    g->needs = p->is_sound && p->slice.count ? needs_of_slice(&demand, p->slice.count) : needs_of_part(&demand);
+    g->needs = p->is_sound && p->slice_count ? needs_of_slice(&demand, p->slice_count) : needs_of_part(&demand);
     Size scratch_bytes = work_bytes(g->needs.front_doubles + g->needs.gap_doubles + g->needs.lasting_doubles, g->task_doubles);
     p->handle = (GatePart){run_errand, g->needs.bytes, scratch_bytes, .plan_memory = {g->plan.strips, p->all.strips}};
     return &p->handle;

@@ -17,7 +17,6 @@ from msgspec.structs import replace as changed
 from bondchain.mps.spread.bundles import Catalogue
 from bondchain.mps.spread.components import (
     FIRST_SHARED,
-    PIECE_COUNT,
     GatePart,
     GateTry,
     Merging,
@@ -46,7 +45,10 @@ GATE_S_PER_CUT, MOST_CUTS = 2.0, 6  # Placing takes milliseconds. So the longer 
 LOAD_WEIGHT, FETCHING_WEIGHT = 0.1, 0.3  # What a second of each counts for, beside one above the level.
 WAVES_FROM = 0.05  # Fetching goes in waves if it takes this share of the weighing's time.
 WAVE_SHARE, LEAST_WAVE_BYTES = 0.1, 2**19  # The least that a wave fetches, of all and in bytes.
-LONE_SHARE = 0.85  # A component with so much of a node's work is merged in pieces, as its blocks come.
+# A node merges in pieces if one component has so much of its work, or has the lesser share and the merge
+# takes so much of the fetching's time.
+LONE_SHARE, LARGE_SHARE, HIDING_SHARE = 0.85, 0.3, 0.7
+LEAST_PIECED_BYTES, LEAST_HIDDEN_S = 2**21, 0.1  # Pieces of many components take 5 ms to order.
 LINK_MARGIN = 1.5  # A busy link reads slower than it is, and neighbours share blocks.
 
 Fits = Callable[[Sequence[GatePart], Hand], bool]  # Has the node room for all these parts?
@@ -220,19 +222,25 @@ class _Workload:
             self._fetched |= blocks
 
     def rest(self, attempt: GateTry, more: dict[GatePart, Blocks]) -> list[GatePart]:
-        """Its whole components. One that is nearly all its work has no others to hide its fetching behind."""
-        whole, hand, parts = self._whole | more, self.hand, []
-        for part, blocks in list(whole.items())[:1]:
-            fetched_bytes = self._lacking_bytes(blocks, {})
-            is_slow = hand.fetching_s(fetched_bytes) > WAVES_FROM * _time_s(part, hand)
-            is_lone = len(part.components) == 1 and part.all_terms > LONE_SHARE * sum(
-                own.all_terms for own in whole
-            )
-            if is_lone and is_slow and fetched_bytes > PIECE_COUNT * LEAST_WAVE_BYTES:
-                parts.append(replace(part, node=hand.node, first_shared=PartAction.MERGE))
-                del whole[part]
+        """Its whole components."""
+        if not (whole := self._whole | more):
+            return []
         components = sorted((own for part in whole for own in part.components), key=lambda own: own.number)
-        return parts + [GatePart(attempt, components, hand.node, waves=self._waves(whole))] * bool(whole)
+        part = GatePart(attempt, components, self.hand.node)
+        if self._suits_pieces(part, whole):
+            return [replace(part, first_shared=PartAction.MERGE)]
+        return [replace(part, waves=self._waves(whole))]
+
+    def _suits_pieces(self, part: GatePart, whole: dict[GatePart, Blocks]) -> bool:
+        """Pieces hide the fetching only behind the merge. Waves hide it behind others' weighing, if any."""
+        hand, largest = self.hand, next(iter(whole))
+        if len(largest.components) > 1 or largest.all_terms < LARGE_SHARE * part.all_terms:
+            return False
+        fetched_bytes = self._lacking_bytes({key: 1.0 for own in whole.values() for key in own}, {})
+        fetching_s, merge_s = hand.fetching_s(fetched_bytes), part.cost_s(PartAction.MERGE) / hand.speed
+        is_slow = fetching_s > WAVES_FROM * _time_s(part, hand) and fetched_bytes > LEAST_PIECED_BYTES
+        is_lone = largest.all_terms > LONE_SHARE * part.all_terms
+        return is_slow and (is_lone or merge_s > HIDING_SHARE * fetching_s > LEAST_HIDDEN_S)
 
     def _waves(self, whole: dict[GatePart, Blocks]) -> list[list[PairComponent]]:
         """Johnson's rule: first what takes longer to weigh than to fetch, the quickest to fetch ahead.

@@ -366,6 +366,8 @@ class RunController(Controller):
         if attempt > 1:
             draft.record("restart", attempt=attempt, gate_index=start.gate_index, reason=self._restart_reason)
         _record_layout(draft, move)
+        if not run.failure_history.has_run_out_of_memory:
+            self._checkpoints.name_first(draft)
         self._supply_files(draft, plan, {})
 
     def _track(
@@ -424,6 +426,11 @@ class RunController(Controller):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         if not (stall and stall.give_up):
             stall = self.health.check_loading(plan, reports, progress, workers) or stall
+        if self.state is RunState.RUNNING and not (self._checkpoints.is_awaited or (stall and stall.give_up)):
+            stall = (
+                self.health.check_slow_leavers(plan, progress, self.unsaved_s(draft.run, draft.saved))
+                or stall
+            )
         if stall and stall.give_up:
             if (loss := stall.loss) and loss.is_for_memory:
                 stall = replace(stall, loss=self._see_shortage(loss, plan.layout, workers))
