@@ -43,7 +43,10 @@ def test_a_begun_job_needs_only_new_arithmetic_and_goes_on_from_what_it_has_save
     if kind == "plain":
         restart = next(each for each in ada.events(key)[seen_count:] if each["event"] == "restart")
         assert restart["gate_index"] == before["saved_gate_index"] > 0
-    ada.say("cancel", run)
+    try:
+        ada.say("cancel", run)
+    except AssertionError as refusal:  # The job may end by itself while our commands start.
+        assert f"run {run} is already done" in str(refusal) and ada.status(key)["state"] == "done"
 
 
 def test_the_folders_count_as_formatted_and_a_kept_state_starts_a_new_job(ada):
