@@ -57,6 +57,7 @@ Release 0.3 added these:
 | [spread-gates.md](gate/spread-gates.md) | A gate on blocks that stay where they were written: slices, waves and dealing |
 | [replayed-layers.md](gate/replayed-layers.md) | Slices and streams, judged by replaying layers at full size |
 | [fetching-ahead.md](gate/fetching-ahead.md) | A gate's blocks cross while the gates before it still write: built, and taken out |
+| [overlapping-stages.md](gate/overlapping-stages.md) | A growing corner of the merge, and vectors that are found early and shared |
 | [no-whole-sites.md](gate/no-whole-sites.md) | The residual, compensation and the reweighting as sums of what components report |
 | [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 
@@ -108,6 +109,7 @@ Release 0.3 added these:
 | [shared-losses.md](readout/shared-losses.md) | Why a bar counts every loss in full, and why no tolerance trusts an estimate alone |
 | [error-estimates.md](readout/error-estimates.md) | A tight estimate beside the bar, a climb in two stages, and what the bar no longer needs |
 | [climb.md](readout/climb.md) | How a tolerance climbs in the threshold, and the rule for its estimates |
+| [stalled-estimates.md](readout/stalled-estimates.md) | Which terms of a climb's estimates stalled, and what a climb still costs |
 | [tolerance.md](readout/tolerance.md) | How a tolerance chose its caps up to release 0.3, and why a ladder was once one run |
 | [held-states.md](readout/held-states.md) | How a state of another program gets its charges and its canonical form |
 | [following-a-run.md](readout/following-a-run.md) | A state is named by how its run ended, and one function says what may follow it |
@@ -121,6 +123,7 @@ Release 0.3 added these:
 | [default-shape.md](cores/default-shape.md) | The default shape, and rows that threads share |
 | [threads-in-a-gate.md](cores/threads-in-a-gate.md) | Threads in one gate |
 | [thirty-two-threads.md](cores/thirty-two-threads.md) | One gate on 32 threads: the ceiling, the pool, the team, and spare pages |
+| [first-ticks.md](cores/first-ticks.md) | A new job's first ticks, and the imports before them |
 | [hot-region-on-one-node.md](cores/hot-region-on-one-node.md) | A job that seemed to leave its cores idle had a crowded host |
 | [pool.md](cores/pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [small-runs.md](cores/small-runs.md) | Small runs stay in the caller's process |
@@ -134,6 +137,7 @@ Release 0.3 added these:
 | [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [lending.md](network/lending.md) | A borrower recalls what is not delivered, and deals its parts a few at a time |
 | [groups.md](network/groups.md) | Headers travel and blocks stay, in place of lending |
+| [hubbard-on-one-host.md](network/hubbard-on-one-host.md) | Why 32 nodes on one host take 26 s for what one node does in 14 |
 | [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
 | Spreading the work: `balancing/` | |
@@ -151,6 +155,8 @@ Release 0.3 added these:
 | [hot-regions.md](balancing/hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
 | [lenders.md](balancing/lenders.md) | The balancer planned ranges and lenders together, and lenders were not in the store |
 | [groups.md](balancing/groups.md) | Cuts and members are chosen together, once for the bonds that are coming |
+| [late-machines.md](balancing/late-machines.md) | Slow members, the lone owner at a shoulder, and the age of checkpoints |
+| [roaming-regions.md](balancing/roaming-regions.md) | Hot regions that jump about are bound by the chain of gates and its crossings |
 | [running-ahead.md](balancing/running-ahead.md) | How far sites may run ahead, and which gate goes first |
 
 | Saving a run: `saving/` | |
@@ -252,6 +258,7 @@ Release 0.3 added these:
 | [the-targets-size.md](testing/the-targets-size.md) | Hubbard at bond 32,768 on 48 machines: what it found, and where the time went |
 | [where-the-time-goes.md](testing/where-the-time-goes.md) | The same job on 96 machines, against its limit: tails, and what machines waited for |
 | [one-charge-on-96-machines.md](testing/one-charge-on-96-machines.md) | The U(1) job at 16,384, against the model and its limit |
+| [shorter-layers-on-real-machines.md](testing/shorter-layers-on-real-machines.md) | Old and new code in turn on 24 machines, the U(1) job again, and what stands in the way |
 | [operators-second-walk.md](testing/operators-second-walk.md) | The same with backups by keys, drains, notice and the upgrade to 0.3 |
 | [local-readings-and-thresholds.md](testing/local-readings-and-thresholds.md) | Generated cases and kills against both features, and what they found |
 | [record-of-0.4.md](testing/record-of-0.4.md) | The campaign and the audit with thresholds, long series, large sites and undone deletions |
@@ -288,6 +295,7 @@ Release 0.3 added these:
 |---|---|
 | [steps.md](hamiltonians/steps.md) | The formula, the rung with a longer step, and drives that jump |
 | [cooling.md](hamiltonians/cooling.md) | Imaginary time in an ordinary job, and when it has converged |
+| [glance.md](hamiltonians/glance.md) | A second start ends in a glance |
 | [local-steps.md](hamiltonians/local-steps.md) | Steps that follow a drive, finding pulses, and the error that a state carries |
 | [sectors.md](hamiltonians/sectors.md) | Keeping a blockade or a count while cooling |
 | [second-start.md](hamiltonians/second-start.md) | Why `converged` needs a second start, and what that costs |

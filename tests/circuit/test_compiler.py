@@ -65,6 +65,7 @@ def test_workloads_compile_in_batches_and_alike_in_both_languages(name, monkeypa
     monkeypatch.setattr(bulk, "BATCH", 37)
     monkeypatch.setattr(calls, "BATCH", 37)
     sizes = {"regions": (48, 50), "jump": (48, 50), "windows": (48, 50), "moving": (144, 48)}
+    sizes["roaming"] = 24, 106
     qubits, layers = sizes.get(name, (8, 30))
     old, new = ("\n".join(workloads.statements(name, qubits, layers, 1, 0, version)) for version in (2, 3))
     assert compiled(old).header.gate_count == compiled(new).header.gate_count
