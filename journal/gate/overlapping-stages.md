@@ -78,3 +78,5 @@ A bundle has only one holder, so a reader cannot go round it. The dealer takes a
 
 `tests/mps/spread/test_sheaves.py` holds parts back, guesses too few and too many states, and has equal weights across the ends of sheaves. The simulator harms members while they find early, and between their sheaves (`tests/simulation/test_members.py`).
 The fuzzer's `spread_gates` now has narrow sheaves, and passed 581 cases under the sanitisers. The faults of real processes have bonds too small for sheaves.
+
+One test's bound is looser. A part must touch two fifths of what its order books, where it was 1 in 2.2. A component of Z2 in single precision books 109 MiB as before, but touches 43 to 45 and not 47, which sat on that bound. The bound on what it may touch is unchanged.

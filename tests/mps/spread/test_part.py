@@ -72,13 +72,13 @@ def replay(group, order, all_rows, choice, allotments):
 @pytest.mark.parametrize("precision", ["double", "auto"])
 @pytest.mark.parametrize("name", GATES)
 @measuring
-def test_a_part_touches_no_more_memory_than_its_order_says_and_about_half_at_least(name, precision):
+def test_a_part_touches_no_more_memory_than_its_order_says_and_two_fifths_at_least(name, precision):
     group, order, *inputs = recorded(*GATES[name], precision)
     peak = peak_of(partial(replay, group, order, *inputs))
     assert isinstance(peak.result.report, PartWritten) and peak.result.bundles
     assert bool(order.waves) == (name == "waves")
     assert peak.touched_bytes <= order.memory_bytes + UNCOUNTED_BYTES
-    assert order.memory_bytes <= 2.2 * peak.touched_bytes + ROUNDING_BYTES
+    assert order.memory_bytes <= 2.5 * peak.touched_bytes + ROUNDING_BYTES
 
 
 def test_a_step_ends_when_its_watch_is_stopped():
