@@ -14,6 +14,8 @@ We recorded the rungs of a ramp on 96 qubits, a lattice of 6 x 6 and ten familie
 
 ## What we changed
 
+The quarter for a stall, and the rule for fields that keep the count of ones, [were undone since](../bugs/error-bars/narrower-estimates-missed-an-echo.md). The figures here are with both.
+
 - **A ramp counts as its strongest gates.** The compiler knows one by its octaves: a few gates in the weakest, and more in each stronger one, with no jump. Each pair of qubits is judged by itself, so a weak link beside a ramp still counts, and so does a power law.
 - **A weak field does not count** if it is the tail of disorder, or if all gates on its qubit keep the count of ones. Where strong gates turn it into a weak pair, the innermost fuse into one, and that counts.
 - **The power of the cuts is fitted** to the two coarser rungs, between 1/4 and 1/2. It turns a capped rung's cuts into a threshold.

@@ -6,8 +6,11 @@ from qiskit import QuantumCircuit
 from qiskit.quantum_info import Statevector
 
 from benchmarks.calibration.climbs import try_climbs
+from benchmarks.calibration.families import hop
+from benchmarks.calibration.hard_families import chain
 from tests.open_bugs.circuit_files import saved_chain, vector_of
 from tests.open_bugs.marks import open_bug
+from tests.results.test_echoes import ONE_FIELD, echoes, error_in_estimates
 from tests.results.test_faint_signals import difference_and_its_error
 from tests.results.test_shared_errors import masked_turns, mean, run
 
@@ -18,6 +21,20 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 def test_a_climb_by_estimates_meets_no_tolerance_falsely():
     finding = try_climbs("tuned_mask", 1, "estimate", is_dear=True, limit_s=np.inf)
     assert max(finding.claims, default=0) <= 1
+
+
+@open_bug("a weak field makes a far weaker pair, of which every rung loses a part in each round")
+def test_a_climb_by_estimates_meets_no_tolerance_falsely_in_repeated_echoes(monkeypatch):
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)  # As for sixty such chains.
+    circuit = echoes(58, chain(10, hop(0.208, ZZ=0.027)) * 2, 8.8e-4 * ONE_FIELD)
+    result = run(circuit, 64, "X5 X6", tolerance=1e-3, trust="estimate")
+    assert not result.tolerance_met or abs(result.values[0] - mean(Statevector(circuit), "XX", [5, 6])) < 1e-3
+
+
+@open_bug("a weak field makes a far weaker pair, of which every rung loses a part in each round")
+def test_a_climbs_estimate_is_not_far_below_its_error_in_repeated_echoes():
+    circuit = echoes(30, chain(10, hop(1.15, ZZ=0.125)), 5.6e-5 * ONE_FIELD)
+    assert error_in_estimates(circuit, "X3 X4", tolerance=1e-3, at_barriers=True) <= 3
 
 
 @open_bug("both caps cut the same small turns")

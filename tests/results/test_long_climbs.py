@@ -59,11 +59,12 @@ def test_the_weak_couplings_of_a_power_law_are_no_ramp():
     assert weakest(12, (step + fields("X", [0.3] * 12)) * 10) < 3e-4
 
 
-def test_a_weak_field_counts_unless_it_is_part_of_disorder_or_the_count_of_ones_is_kept():
+def test_a_weak_field_counts_unless_it_is_part_of_disorder():
     disorder = [0.004, *np.linspace(0.02, 0.6, 23)]
     assert weakest(24, (chain(24, turn(ZZ=0.3)) + fields("X", disorder)) * 20) > 0.1
     assert weakest(24, (chain(24, turn(ZZ=0.3)) + fields("X", [0.004, *[0.3] * 23])) * 20) < 0.005
-    assert weakest(24, (chain(24, hop(0.3)) + fields("Z", [0.004] * 24)) * 20) > 0.1
+    assert weakest(24, (chain(24, hop(0.3)) + fields("Z", [0.004] * 24)) * 20) < 0.005
+    assert weakest(24, (chain(24, hop(0.3)) + fields("Z", np.divide(disorder, 100))) * 20) < 1e-4
     assert weakest(24, (chain(24, hop(0.3)) + fields("X", [0.004] * 24)) * 20) < 0.005
 
 
@@ -82,7 +83,7 @@ def test_a_climb_ends_soon_after_its_error_meets_the_tolerance(gates, monkeypatc
     result = climb(circuit_of(20, neel(20) + gates), 1024, texts, np.inf, tolerance=1e-3, trust="estimate")
     errors = abs(result.values - exact)
     assert result.tolerance_met and np.all(errors < result.estimated_errors)
-    assert errors.max() > 1e-3 / 70
+    assert errors.max() > 1e-3 / 170
 
 
 def cutting(step, widest, path, share_of_cap=0.0):
@@ -101,13 +102,6 @@ def test_a_rung_near_the_limit_may_be_a_partner_if_it_has_cut_far_more():
     assert partners_of([*rungs, cutting(24, 1024, 1.1, 0.3)]) == [1, 0]
     assert partners_of([*rungs, cutting(24, 1024, 1.1, 0.3)], by_cuts=True) == [2, 1]
     assert partners_of([*rungs, cutting(24, 1024, 1.8, 0.8)], by_cuts=True) == [1, 0]
-
-
-def test_a_cut_that_only_the_nearer_rung_shows_to_have_stalled_counts_in_part():
-    rungs = [cutting(step, 100, 1) for step in (12, 16, 20)]
-    shrinking, stalled, scattered, masked = [4, 2, 1], [1.5, 1.2, 1], [4, 1.2, 1], [40, 1.01, 1]
-    cuts = np.array([shrinking, stalled, scattered, masked]).T
-    assert climb_estimates._stalled_shares(cuts, rungs).tolist() == [0, 1, 0.25, 1]
 
 
 def test_only_a_narrow_bond_repeats_its_heaviest_state_in_full():

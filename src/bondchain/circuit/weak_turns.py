@@ -24,22 +24,20 @@ QUBIT_ROWS = 2048  # On a longer chain qubits share a row, which errs on the saf
 PAIR_ROWS = 16381  # Pairs share a row only if the qubits times their furthest distance are more.
 FIRST_GATES = 24  # A ramp has at most so many gates on a qubit in its weakest octave: those of one step.
 FIRST_QUBITS = 3  # And in disorder, at most so many qubits have a field in the weakest.
+DISORDER_OCTAVES = 3  # Its strongest fields are at most so far below the strongest coupling.
 WEAK_PART = 1 / 8  # Of a gate's angle. A larger part is as weak as the gate itself.
-_ONES = np.array([0, 1, 1, 2])
 _PAULIS = np.array([[[1, 0], [0, 1]], [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
 
 
 def turns_by_octave(operations: Operations, options: CompileOptions) -> Array | float:
     """As [kind, qubit, k]: the sums of the gates' angles from 2⁻ᵏ up to twice that. Less is rounding.
 
-    The kinds are gates on one qubit, gates on two, and how far either changes the count of ones.
-    The parts of a circuit can be added up.
+    The kinds are gates on one qubit, and gates on two. The parts of a circuit can be added up.
     """
     if not options.notes_turns:
         return 0.0
-    kinds = (1, _from_pauli), (2, _from_product), (1, _from_flip_or_phase), (2, _of_other_counts)
-    of_one, of_two, *changes = (_GateTurns.of(operations, *kind).by_qubit() for kind in kinds)
-    return np.array([of_one, of_two, sum(changes)])
+    kinds = (1, _from_pauli), (2, _from_product)
+    return np.array([_GateTurns.of(operations, *kind).by_qubit() for kind in kinds])
 
 
 def turns_for_header(unfused: Array | float, fused: Operations, options: CompileOptions) -> dict[str, Any]:
@@ -65,14 +63,15 @@ def turns_for_header(unfused: Array | float, fused: Operations, options: Compile
 
 
 def _as_they_count(unfused: Array) -> list[Array]:
-    """A field makes no pair by itself. One that is weak by chance, as in disorder, counts as the others.
+    """A field that is weak by chance, as in disorder, counts as the others.
 
-    On a qubit whose gates all keep the count of ones, none counts: it opens no way that was closed.
+    But not if those are far weaker than the couplings too. Then all are errors, which an echo adds up.
     """
-    of_one, of_two, changes = unfused[:, np.flatnonzero(unfused.sum(axis=(0, 2)))]
+    of_one, of_two = unfused[:, np.flatnonzero(unfused.sum(axis=(0, 2)))]
     of_one, of_two = (_moved(each, _tops_of_ramps(_counts(each), FIRST_GATES)) for each in (of_one, of_two))
-    of_one = _moved(of_one, _tops_of_ramps(np.count_nonzero(of_one, axis=0)[None], FIRST_QUBITS))
-    return [of_one * changes.any(axis=1, keepdims=True), of_two]
+    tops = _tops_of_ramps(np.count_nonzero(of_one, axis=0)[None], FIRST_QUBITS)
+    is_disorder = tops <= of_two.any(axis=0).argmax() + DISORDER_OCTAVES
+    return [_moved(of_one, np.where(is_disorder, tops, np.arange(TURN_OCTAVES))), of_two]
 
 
 class _GateTurns(NamedTuple):
@@ -156,14 +155,6 @@ def _from_pauli(matrices: Array) -> Array:
     """The share of each gate's weight that is not on its nearest Pauli."""
     shares = abs(np.einsum("aij,gji->ga", _PAULIS, matrices[:, :2, :2]) / 2) ** 2
     return np.asarray(np.sort(shares)[:, :-1].sum(axis=1))
-
-
-def _from_flip_or_phase(matrices: Array) -> Array:
-    return np.asarray((abs(matrices[:, 0, :2]) ** 2).min(axis=1))
-
-
-def _of_other_counts(matrices: Array) -> Array:
-    return _share(matrices * (_ONES[:, None] != _ONES))
 
 
 def _from_product(matrices: Array) -> Array:

@@ -8,7 +8,7 @@ estimate has four parts. A cut's *amplitude* is the root of the share of the wei
                                              q is fitted to the three rungs, and is at most 1/2. A value that
                                              has moved nearly as far as the cuts allow gets their worst
     stalled   twice the largest sum, along one chain of gates, of the cuts that did not shrink with the
-              threshold, each held against the same gate's in the coarser rungs (mps/cuts.py)
+              threshold, each held against the same gate's (mps/cuts.py)
     weak      the angles of the gates that the largest cut can hide (circuit/weak_turns.py), up to twice it;
               or all those that one qubit gets, if that is more: a slow resonance adds them up
     heaviest  the amplitude of the heaviest state that was dropped, and up to eight times that for a distant
@@ -50,9 +50,6 @@ FAR_EXCESS = 2.6  # That power makes an estimate so many times the usual one, af
 REPEATING_ANGLE, MOST_REPEATS = 1.5, 8
 SPARSE_BOND = 64  # That needs a gap in the spectrum, so a wider bond counts so much less often.
 STALLED_EXPONENT = 0.15  # A cut has stalled unless it has shrunk as this power of the threshold.
-# Single cuts scatter. So a stall that a rung with this ratio would not show counts only with this share,
-TELLING_RATIO, DOUBTFUL_SHARE = 256, 0.25
-SAME_CUT = 0.05  # unless two rungs have cut the same to within this share.
 LEAST_POWER, MOST_POWER = 0.25, 0.5  # The cuts along a chain of gates go as such a power of the threshold.
 HIDDEN_PER_CUT = 6  # A cut can hide a gate whose angle is below so many times its amplitude.
 COHERENT_SHARE = 0.25  # Of the most that the cuts in which two rungs differ can move a value.
@@ -210,7 +207,7 @@ def _lower_by_rule(
         exponents = list(map(_exponent, _probe_changes(early), _probe_changes(late), ratios))
     # What a cap cuts can be seen to shrink only from a rung with smaller bonds.
     is_far_below = [Cutting.of(each).is_far_below(Cutting.of(rungs[-1])) for each in rungs[:-1]]
-    of_points = list(_shared_losses(rungs[::2] if is_far_below == [True, False] else rungs, layers))
+    of_points = list(_shared_losses(rungs[0 if is_far_below == [True, False] else -2], rungs[-1], layers))
     for part, earlier in zip(late.parts(), early.parts(), strict=True):
         own = slice(part.terms.values.start, part.terms.values.stop)
         for at, reading in enumerate(part.readings):
@@ -269,18 +266,18 @@ def _exponent(early_change: float, late_change: float, ratios: Sequence[float]) 
     return float(EXPONENTS[expected * late_change <= early_change + 1e-12].max(initial=EXPONENTS[0]))
 
 
-def _shared_losses(rungs: Sequence[Result], points: Sequence[int]) -> Iterator[_Shared]:
+def _shared_losses(middle: Result, fine: Result, points: Sequence[int]) -> Iterator[_Shared]:
     """At each of these layers. Nothing says where gates cut nothing, so a chain may go on anywhere."""
-    checks = [own for own in zip(*(each.probes for each in rungs), strict=True) if all(p.cuts for p in own)]
-    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in own], float) for own in checks]
-    layers, (paths, so_far) = [0, *(own[-1].layer for own in checks)], np.zeros((2, len(sums[0][0])))
+    checks = [pair for pair in zip(fine.probes, middle.probes, strict=True) if pair[0].cuts and pair[1].cuts]
+    sums = [np.array([unpack_cuts(each.cuts)["by_layer"] for each in pair], float) for pair in checks]
+    layers, (paths, so_far) = [0, *(own.layer for own, _ in checks)], np.zeros((2, len(sums[0][0])))
     waiting = deque(points)
-    for check, (first, stop), (before, now) in zip(
+    for (probes, coarser), (first, stop), (before, now) in zip(
         checks, pairwise(layers), pairwise([0 * sums[0], *sums]), strict=True
     ):
-        probes, cuttings = check[-1], list(map(Cutting.of, rungs, check))
-        own, cuts, cutting = now[-1] - before[-1], unpack_cuts(probes.cuts), cuttings[-1]
-        stalled = own * _stalled_shares(now - before, cuttings)
+        (own, other), cuts, cutting = now - before, unpack_cuts(probes.cuts), Cutting.of(fine, probes)
+        ratio = max(Cutting.of(middle, coarser).ratio_to(cutting), LEAST_RATIO)
+        stalled = own * (own > ratio**-STALLED_EXPONENT * other)
         by_threshold = math.sqrt(cutting.threshold) * (float(cuts["widest"].max()) + 1) / THRESHOLD_BOND
         heaviest = np.maximum(cuts["heaviest_at_cap"], by_threshold)
         turns = None if site_total(probes, "inherited_amplitude").any() else probes.turns
@@ -297,18 +294,6 @@ def _shared_losses(rungs: Sequence[Result], points: Sequence[int]) -> Iterator[_
         while waiting and waiting[0] <= stop:
             waiting.popleft()
             yield _Shared(paths, so_far, np.minimum(so_far, heaviest), repeats, turns, repeated)
-
-
-def _stalled_shares(cuts: Array, rungs: Sequence[Cutting]) -> Array:
-    """How much of each cut counts as stalled. The cuts are [rung, bond, layer]."""
-    own, other, ratio = cuts[-1], cuts[-2], max(rungs[-2].ratio_to(rungs[-1]), LEAST_RATIO)
-    shares = 1.0 * (own > ratio**-STALLED_EXPONENT * other)
-    if len(rungs) == 3 and ratio < TELLING_RATIO:
-        early_ratio = max(rungs[0].ratio_to(rungs[1]), LEAST_RATIO)
-        way = math.log(TELLING_RATIO / ratio, early_ratio)  # From the second rung towards the first.
-        is_confirmed = own > TELLING_RATIO**-STALLED_EXPONENT * other ** (1 - way) * cuts[0] ** way
-        shares *= np.where(is_confirmed | (abs(own - other) < SAME_CUT * own), 1, DOUBTFUL_SHARE)
-    return np.asarray(shares)
 
 
 def _repeats(by_octave: Sequence[float] | None, widest: Array) -> Array:
