@@ -25,7 +25,7 @@ def test_a_climb_by_estimates_meets_no_tolerance_falsely():
 
 @open_bug("a weak field makes a far weaker pair, of which every rung loses a part in each round")
 def test_a_climb_by_estimates_meets_no_tolerance_falsely_in_repeated_echoes(monkeypatch):
-    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)  # As for sixty such chains.
+    monkeypatch.setattr("bondchain.results.tolerance.CHEAP_S", 0)  # As for ninety such chains.
     circuit = echoes(58, chain(10, hop(0.208, ZZ=0.027)) * 2, 8.8e-4 * ONE_FIELD)
     result = run(circuit, 64, "X5 X6", tolerance=1e-3, trust="estimate")
     assert not result.tolerance_met or abs(result.values[0] - mean(Statevector(circuit), "XX", [5, 6])) < 1e-3

@@ -22,6 +22,7 @@
 
 We drew echoes of ten spins, with 15 to 60 rounds and a gradient or one field of 3e-4 to 1e-2. Each asked for one pair, to 0.3 to 0.9 of its value, with `CHEAP_S` at 0.
 Of 225 climbs, 9 claimed falsely with the three changes. Now 7 of those do, and 8 of 237, by up to 2.4 tolerances. 71eedc1b makes the same 8 claims.
+Ninety copies of one of them need no patch: all three rungs lose the whole of `X5 X6`, which is -1.6e-3, and claim 1e-3 with an estimate of 5.3e-5. The bar is 2.4e-2.
 
 In one echo that is read at its turning points, the last estimate is 58 times too small, with nothing patched. There a field of 5.6e-5 makes a pair whose cuts are 3.5e-6. So it does not count as hidden, though the rung loses a part of it in each of 30 rounds, and those cuts do shrink with the threshold.
 Its bar holds. We have tried no mend. `tests/open_bugs/test_errors.py` keeps both.
