@@ -16,7 +16,7 @@ from bondchain.mps.spread.part import Part
 from bondchain.mps.spread.plan import Directions, Finished, plan_gate
 from bondchain.mps.spread.sheaves import SharedSheaves, settled_count
 from bondchain.mps.tensor import BlockTensor, Pattern
-from tests.mps.pairs import bits, random_gate, with_spectrum
+from tests.mps.pairs import bits, random_gate, sites_of, with_spectrum
 from tests.mps.spread.dealt import Group, as_program, small_steps
 from tests.mps.spread.test_any_dealing import compare_chain
 from tests.mps.spread.test_dealing import DENSE, planned
@@ -57,8 +57,11 @@ def dealt(slice_count):
     return patch.object(plan, "deal_parts", deal)
 
 
-def run_with_late_parts(gate, truncation, slice_count, is_late):
-    """Parts that are late take a step only when no other can. Gives the sheaves of each: early, and late."""
+def run_with_late_parts(gate, truncation, slice_count, is_late, are_choices_late=False):
+    """Parts that are late take a step only when no other can. Gives the sheaves of each: early, and late.
+
+    Choices that are late come only when no part can.
+    """
     group, (program, *sites) = Group(20), as_program(gate)
     spread_gate = plan_gate(program, *map(group.spread, sites), truncation)
     with dealt(slice_count):
@@ -72,16 +75,21 @@ def run_with_late_parts(gate, truncation, slice_count, is_late):
         for excerpt in part.order.excerpts:
             part.take_blocks(excerpt.number, group.fetched(excerpt))
     in_turn, outcome = sorted(parts.values(), key=lambda part: is_late(part.order)), None
+    choices = []
     while not isinstance(outcome, Finished):
-        part, step = next((part, step) for part in in_turn if (step := part.next_step()))
+        part, step = next(((part, step) for part in in_turn if (step := part.next_step())), (None, None))
+        if step is None:
+            parts[choices[-1].name].take_choice(choices.pop())
+            continue
         made = step.run(2)
         group.held |= {(part.order.node, name): entries for name, entries in made.bundles.items()}
         for rows in made.rows:
             parts[rows.to].take_rows(rows)
         if isinstance(outcome := made.report and spread_gate.take(made.report), Directions):
             is_chosen |= bool(outcome.choices)
-            for choice in outcome.choices:
-                parts[choice.name].take_choice(choice)
+            choices += outcome.choices
+            while choices and not are_choices_late:
+                parts[choices[-1].name].take_choice(choices.pop())
             for allotment in outcome.allotments:
                 parts[allotment.name].take_allotment(allotment)
                 given[allotment.name.part][is_chosen].extend(own.sheaf for own in allotment.sheaves)
@@ -127,6 +135,15 @@ def test_equal_weights_that_span_strips_keep_their_bits(level_count, cap, slice_
             len(run_with_late_parts(gate, Truncation(cap, precision="double"), slice_count, is_first))
             == 2 * slice_count
         )
+
+
+@pytest.mark.parametrize("level_count", [7, 20, 43])
+def test_sheaves_that_overtake_the_choice_keep_the_bits_of_equal_weights(level_count):
+    pair = with_spectrum(150, 150, lambda x: np.exp(-14 * np.floor(x * level_count) / level_count))
+    gate, truncation = (*sites_of(pair), np.eye(4, dtype=complex)), Truncation(250, precision="double")
+    with small_steps():
+        given = run_with_late_parts(gate, truncation, 2, is_first, are_choices_late=True)
+    assert any(sheaf.stop < 250 for _, late in given.values() for sheaf in late)
 
 
 def test_vectors_are_settled_only_up_to_a_whole_strip_after_which_the_weights_fall():

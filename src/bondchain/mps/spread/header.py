@@ -51,6 +51,11 @@ class Sheaf(Struct, frozen=True, array_like=True):
     def width(self) -> int:
         return self.count_below(self.stop)
 
+    @property
+    def is_early(self) -> bool:
+        """The others are cut after the choice, and may end amid equal weights. So they must wait for it."""
+        return self.count == 1
+
 
 class Bundle(Struct, frozen=True, array_like=True):
     name: BundleName

@@ -133,7 +133,7 @@ class Part:
             self._found = deque(own for own in self._found if own.sheaf.stop <= choice.kept[0])
             self._has_chosen = True
             self._agenda.append(Chore(0.0, partial(state.choose, choice, list(self._found))))
-        elif self._unfound:
+        elif self._unfound and (choice or self._unfound[0].sheaf.is_early):
             own, self._must_ask = self._unfound.popleft(), is_slice
             if choice and own.sheaf.stop > choice.kept[0]:
                 return self._extend_agenda()
