@@ -45,8 +45,8 @@ def test_all_other_faults_change_only_the_speed_of_spread_gates(family):
 @cache
 def workload_for(is_sliced, is_early=False):
     """Only a component of more than 256 columns has slices or sheaves. It takes two for one to be early."""
-    if is_early:
-        return Workload(20, brickwork(20, 13), Request(start_bits="01" * 10), 264, symmetry="Z2")
+    if is_early:  # A seed that 3 divides would break the symmetry, and leave one component.
+        return Workload(20, brickwork(20, 19), Request(start_bits="01" * 10), 300, seed=1, symmetry="Z2")
     if is_sliced:
         return Workload(18, brickwork(18, 14), Request(), 136)
     return Workload(6, brickwork(6, 16), Request(start_bits="010101"), 8, seed=1, symmetry="U(1)")

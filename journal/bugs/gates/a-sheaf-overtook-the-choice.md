@@ -13,3 +13,6 @@ But only early sheaves end at a clear gap. A cluster of values that spans the en
 **Test.** `test_sheaves_that_overtake_the_choice_keep_the_bits_of_equal_weights` in `tests/mps/spread/test_sheaves.py`. The tests of equal weights had always delivered the choice first.
 
 **Cost.** None, unless the choice is late. No message has changed.
+
+**A scene had rested on this bug.** The simulator's members that were `finding before the choice` only ever had such late sheaves, since the seed of that workload broke its symmetry and left one component.
+It now keeps its symmetry, and has 19 layers at a cap of 300, for 13 at 264, so that a member gets an early sheaf. Its harms and assertions are the same.
