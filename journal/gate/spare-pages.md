@@ -35,7 +35,7 @@ They go after two minutes without use, and 5 s after the last run. The figures t
 | The last reading, seconds | 19.6 | 15.9 |
 | Fresh huge pages of a node | 5 GiB in 30 s | 10 GiB in the whole run |
 
-Hosts differ by as much, so only the last row is certain. On one busy host, a hot region at 2,048 on four nodes spent 15 s in the system, where it had spent 32.
+Hosts differ by as much, so only the last row is certain. A third run, on yet other hosts, took 271 s where 71eedc1b took 260, with a worse layout. On one busy host, a hot region at 2,048 on four nodes spent 15 s in the system, where it had spent 32.
 
 **What we guessed wrong:** that the 13% of a machine's busy time that goes to the system were all page faults. Most of it stayed. Threads that wait for work call `sched_yield`, and the tunnels' packets count there too.
 

@@ -63,6 +63,9 @@ These are replays of the twelve circuits, at five tolerances each. The time is o
 
 So the aim of 1.5 in the mean, and 3 in each, **is missed.** The ramp on 96 qubits now takes 0.1 capped runs. The lattice takes about 2 and meets its tolerance, where it took 8.9 and did not.
 
+**With those two changes undone,** the same command gives 1.19, 1.63, 1.79, 0.92, 0.68, 2.95 and 6.26, and a mean of 2.20, or 1.53 without the last. The lattice takes 1.9 and is met.
+**But the ramp on 96 qubits is again not met,** after 2.0 capped runs and at an error of 1e-5 for 1e-3. Either change alone would meet it: the rule for fields in 0.1 capped runs, and the quarter in 1.6. We kept the safer claims.
+
 ## Is any claim less safe?
 
 | Check, on new seeds | Found |

@@ -1,7 +1,7 @@
 # The U(1) job at 16,384 on 96 machines
 
 **The job took 2,750 s on one set of hosts and [1,619 s on another](#the-second-run), with four machines lost each time.** So it meets the half hour only on the quicker ones. That is 1.5 and at most 1.2 times the model, where the aim is 1.25, and 4.6 and 5.0 times the limit.
-Both runs have the state digest 0cdf36492c34a794a98e62af9bffc8ef. Their 190 values were within 9.1e-8 of the exact answer, and `verify` passed on both histories. What follows is of the first, at 753727b4.
+Both runs have the state digest 0cdf36492c34a794a98e62af9bffc8ef. Their 190 values were within 9.1e-8 of the exact answer, and `verify` passed on both histories. What follows is of the first, at 753727b4. [A third run](shorter-layers-on-real-machines.md) has later code.
 
     python -m benchmarks.cluster.target one_charge FOLDER --seed 3003          64 qubits, 118 layers, 2,903 gates
     python -m benchmarks.cluster.where_time_goes FOLDER --layers 68 86 101
