@@ -104,3 +104,21 @@ A short run that waits so no longer counts against that share. In the simulator,
 
 With jobs four times as long, which overload that cluster, 99% went from 48 s to 28. No soak has timed the change, and by the table above it would not meet the aim alone.
 Not beginning on a node that has been quiet for a second would spare some more jobs. But a node behind a slow link is always that late, so it was not built.
+
+## The third try lasted its two hours
+Seed 0 at 71eedc1b, on six cores that were set apart but for a few short commands. It met 207 faults and controls, no wait timed out, and no process crashed unasked.
+**It has no verdict yet.** The checker computes every reference on one core, and had not ended after 22 minutes. So this is no pass, and it says nothing of later commits.
+
+| Small jobs | Count | Median | 99% | Worst |
+|---|---|---|---|---|
+| Under faults | 4,138 | 3.2 s | 14.1 s | 50 s |
+| With none | 904 | 3.5 s | 9.5 s | 24 s |
+
+| The most, in each fifth | | | | | |
+|---|---|---|---|---|---|
+| A coordinator, MiB | 161 | 161 | 168 | 180 | 190 |
+| An etcd member, MiB | 90 | 118 | 150 | 158 | 201 |
+| A node, MiB | 119 | 123 | 132 | 130 | 135 |
+| Checkpoints of one run on the disks | 7 | 7 | 8 | 8 | 8 |
+
+Threads and open files stayed level. Over 8,000 jobs were submitted by the end. We have not looked at whether those explain all of the growth.
